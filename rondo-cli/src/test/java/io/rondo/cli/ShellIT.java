@@ -113,8 +113,8 @@ class ShellIT {
         String rows = IntStream.range(0, 500)
                 .mapToObj(id -> "%d,9.5,first\n%d,9.50,last\n".formatted(id, id))
                 .collect(Collectors.joining());
-        run("CREATE TABLE prices (id int, price decimal, label text, PRIMARY KEY (id, price));"
-                + "COPY prices FROM '" + write("id,price,label\n" + rows) + "'");
+        run("CREATE TABLE prices (id int, price decimal, label text, PRIMARY KEY (id, price));" + "COPY prices FROM '"
+                + write("id,price,label\n" + rows) + "'");
 
         assertThat(run("SELECT label FROM prices")).contains("(500 rows)").doesNotContain("first");
     }

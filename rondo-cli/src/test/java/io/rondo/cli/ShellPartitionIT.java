@@ -1,12 +1,12 @@
 package io.rondo.cli;
 
-import io.rondo.cli.TestCluster.CommandResult;
-import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.rondo.cli.TestCluster.CommandResult;
 import io.rondo.cli.api.AdminClient;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -46,15 +46,15 @@ class ShellPartitionIT {
     }
 
     private static void cutOffFirstNode(TestCluster cluster) {
-            cluster.start("--nodes 3");
-            runScript(cluster, 1, """
+        cluster.start("--nodes 3");
+        runScript(cluster, 1, """
                     CREATE KEYSPACE game WITH replication = {'class': 'NetworkTopologyStrategy'};
                     CREATE TABLE game.wallets (player int PRIMARY KEY, coins int)""");
-            cluster.run("partition --nodes 1");
-            await().atMost(TestCluster.TIMEOUT)
-                    .untilAsserted(() -> assertThat(new AdminClient(null).findNodeStatus(cluster.getAdminAddress(1)))
-                            .hasValueSatisfying(
-                                    status -> assertThat(status.impairment()).contains("no majority")));
+        cluster.run("partition --nodes 1");
+        await().atMost(TestCluster.TIMEOUT)
+                .untilAsserted(() -> assertThat(new AdminClient(null).findNodeStatus(cluster.getAdminAddress(1)))
+                        .hasValueSatisfying(
+                                status -> assertThat(status.impairment()).contains("no majority")));
     }
 
     private static String runScript(TestCluster cluster, int nodeNumber, String script) {

@@ -1,6 +1,5 @@
 package io.rondo.cli.backup;
 
-import java.util.TreeSet;
 import static java.util.Objects.requireNonNull;
 
 import io.rondo.cli.api.AdminClient;
@@ -25,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;

@@ -171,7 +171,17 @@ class BackupTest {
         return switch (exchange.getRequestURI().getPath()) {
             case "/admin/status" ->
                 new ClusterStatus(
-                        new UUID(0, nodeId == foreignNodeId ? 1 : 0), 1, 3, true, 0, 0, 0, legacyNodeIds.contains(nodeId) ? 0 : clusterMicros, 0, members, List.of());
+                        new UUID(0, nodeId == foreignNodeId ? 1 : 0),
+                        1,
+                        3,
+                        true,
+                        0,
+                        0,
+                        0,
+                        legacyNodeIds.contains(nodeId) ? 0 : clusterMicros,
+                        0,
+                        members,
+                        List.of());
             case "/admin/ring" -> createRing(REPLICAS);
             case "/admin/backup/planned-ring" -> createRing(plannedReplicas);
             case "/admin/backup/metadata" ->

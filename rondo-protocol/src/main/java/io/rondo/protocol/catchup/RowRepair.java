@@ -1,19 +1,18 @@
 package io.rondo.protocol.catchup;
 
-import io.rondo.protocol.txn.Bound;
-import io.rondo.protocol.read.Reader;
-import io.rondo.protocol.api.ReadResult;
-import io.rondo.protocol.api.Failure;
-import io.rondo.protocol.api.Callback;
 import static java.util.Objects.requireNonNull;
 
 import io.rondo.protocol.Settings;
+import io.rondo.protocol.api.Callback;
+import io.rondo.protocol.api.Failure;
+import io.rondo.protocol.api.ReadResult;
 import io.rondo.protocol.host.Event;
 import io.rondo.protocol.host.Observer;
 import io.rondo.protocol.host.RowStore;
 import io.rondo.protocol.message.RepairRefusal;
 import io.rondo.protocol.message.RepairReply;
 import io.rondo.protocol.message.RepairRequest;
+import io.rondo.protocol.read.Reader;
 import io.rondo.protocol.replica.DependencyWaits;
 import io.rondo.protocol.replica.RowDamage;
 import io.rondo.protocol.replica.Watermarks;
@@ -35,6 +34,7 @@ import io.rondo.protocol.runtime.RoundTrips;
 import io.rondo.protocol.runtime.Scheduler;
 import io.rondo.protocol.state.RangeState;
 import io.rondo.protocol.state.ReplicaState;
+import io.rondo.protocol.txn.Bound;
 import io.rondo.protocol.txn.Effect;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

@@ -12,7 +12,6 @@ public record RepairRequest(int range, int epoch, long requestId, Span span, Fro
         implements Message.ForRange {
     public static final int FIRST_VERSION = 5;
 
-
     @Override
     public void writeTo(ByteWriter buffer) {
         RowCodec.writeSpan(buffer.writeInt(range).writeInt(epoch).writeLong(requestId), span);

@@ -169,7 +169,8 @@ public final class AdminApi {
         }
         // The operation tells the ID of a node that has left from an unknown one.
         boolean isAssignedId = name.matches(NODE_ID_PATTERN) && Integer.parseInt(name) < state.nextNodeId();
-        int nodeId = isAssignedId ? Integer.parseInt(name) : getNode(state, name).id();
+        int nodeId =
+                isAssignedId ? Integer.parseInt(name) : getNode(state, name).id();
         return runOperation(callback -> operation.start(nodeId, callback));
     }
 
@@ -205,7 +206,8 @@ public final class AdminApi {
                 ? state.findNode(Integer.parseInt(name))
                 : state.findNode(Addresses.parse(name, Addresses.PEER_PORT));
         if (node == null) {
-            throw new IllegalArgumentException("the cluster has no node '" + name + "'; it has left, or never was a member");
+            throw new IllegalArgumentException(
+                    "the cluster has no node '" + name + "'; it has left, or never was a member");
         }
         return node;
     }

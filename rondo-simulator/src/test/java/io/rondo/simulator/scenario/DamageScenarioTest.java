@@ -1,7 +1,5 @@
 package io.rondo.simulator.scenario;
 
-import io.rondo.protocol.message.ForwardedResult;
-import io.rondo.protocol.message.ForwardedRead;
 import static io.rondo.simulator.scenario.Packets.decisions;
 import static io.rondo.simulator.scenario.Packets.ofType;
 import static io.rondo.simulator.scenario.Packets.sentTo;
@@ -15,6 +13,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.buffer.ByteBuf;
 import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.host.Event;
+import io.rondo.protocol.message.ForwardedRead;
+import io.rondo.protocol.message.ForwardedResult;
 import io.rondo.protocol.message.Message;
 import io.rondo.protocol.message.MessageCodec;
 import io.rondo.protocol.message.RepairReply;
