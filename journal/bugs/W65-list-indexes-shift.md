@@ -1,11 +1,8 @@
-# W65: several list operations in one statement hit the wrong elements
+# W65: several list indexes in one statement (not a bug)
 
-- **Found by** a tester (a model), on real nodes. Release 0.5.0 has it too.
-- **Symptom.** On `['wood', 'iron', 'sword', 'shield']`, `DELETE l[0], l[1]` deleted the sword, and `DELETE l[2], l[3]` was refused. An index after a prepend or a removal
-  was shifted too, and `SET l = l + [x], l = l - [x]` lost `x`.
-- **Cause.** `ColumnEditor` applies each operation to the result of the previous one. Cassandra resolves indexes and removals in the row before the statement.
-- **Fix.** The coordinator orders the operations (`ListOperations`): indexes from the greatest down, then removals, then additions. Existing commands keep their meaning,
-  so replicas of every release and the journal's replay agree. No order expresses `SET l[0] = x, l = l - [x]`, which takes the new operation `SUBTRACT_UNASSIGNED`.
-- **Unchanged.** The statements of a batch apply in order, as documented. Sets, maps and fields have keys that no operation shifts.
-- **Test.** `ListOperationsTest`.
-- **Cost.** Until every node runs 0.6.0, a statement that needs the new operation is refused, and a coordinator of an earlier release still has the bug.
+- **Reported by** a tester (a model). On `['wood', 'iron', 'sword', 'shield']`, `DELETE l[0], l[1]` leaves `['iron', 'shield']`, and `DELETE l[2], l[3]` is refused.
+  The report assumed that Cassandra resolves each index in the row before the statement.
+- **It does not.** Two models ran such statements on a real node of Cassandra 5.0.9. It applies the operations of one statement in order, with the same results and errors as release 0.5.0.
+  Of 24 cases, two had other results, and both are documented differences: of two values for one element Cassandra keeps the greater, and the statements of its batches all see the earlier list.
+- **Tried and undone.** The coordinator ordered the operations so that they referred to the earlier list. That changed what applications of Cassandra and of 0.5.0 delete. It was built before the assumption was checked.
+- **Test.** `ListAnswersTest` has Cassandra's answers.

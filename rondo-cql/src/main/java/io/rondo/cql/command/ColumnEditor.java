@@ -19,7 +19,6 @@ import io.rondo.cql.type.Values;
 import io.rondo.protocol.bytes.ByteView;
 import io.rondo.protocol.txn.Timestamp;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -30,11 +29,6 @@ final class ColumnEditor {
     private final InitialRows rows;
     private final StepCounter steps;
     private final List<Cell> cells = new ArrayList<>();
-
-    /** The list elements that the mutation at {@link #mutationIndex} has set by index. */
-    private final List<Cell> assignedCells = new ArrayList<>();
-
-    private int mutationIndex;
     private int columnId;
     private long writeMicros;
     private int ttlSeconds;
@@ -46,7 +40,7 @@ final class ColumnEditor {
 
     /** Starts a column with the cells of {@code row} from {@code startIndex} to {@code endIndex}. */
     void load(StoredRow row, int startIndex, int endIndex) {
-        clear();
+        cells.clear();
         steps.addSteps(endIndex - startIndex);
         for (int index = startIndex; index < endIndex; index++) {
             cells.add(row.getCell(index));
@@ -62,15 +56,6 @@ final class ColumnEditor {
 
     void clear() {
         cells.clear();
-        assignedCells.clear();
-    }
-
-    /** Declares the mutation to which the following operations belong. */
-    void setMutationIndex(int newIndex) {
-        if (newIndex != mutationIndex) {
-            mutationIndex = newIndex;
-            assignedCells.clear();
-        }
     }
 
     /** @throws io.rondo.cql.CqlException if {@code operation} is undefined for the current cells */
@@ -121,9 +106,7 @@ final class ColumnEditor {
             if (index < 0 || index >= cells.size()) {
                 throw invalid("List index %d out of bound, list has size %d".formatted(index, cells.size()));
             }
-            List<Cell> newCells = value == null ? List.of() : List.of(createCell(null, value));
-            assignedCells.addAll(newCells);
-            replaceCells((int) index, (int) index + 1, newCells);
+            replaceCells((int) index, (int) index + 1, value == null ? List.of() : List.of(createCell(null, value)));
         } else {
             Cell element = createCell(key, value == null ? ElementCells.EMPTY_VALUE : value);
             mergeElements(Elements.getKeyType(type), List.of(element), value == null);
@@ -131,15 +114,12 @@ final class ColumnEditor {
     }
 
     private void updateList(ListType type, Kind kind, List<Cell> elements) {
-        if (kind == Kind.SUBTRACT || kind == Kind.SUBTRACT_UNASSIGNED) {
+        if (kind == Kind.SUBTRACT) {
             Set<ByteView> values =
                     new TreeSet<>((first, second) -> ElementCells.compareValues(type.element(), first, second, steps));
             elements.forEach(element -> values.add(canonicalizeNan(type.element(), element.getValue())));
             steps.addSteps(cells.size());
-            Set<Cell> retainedCells = kind == Kind.SUBTRACT ? Set.of() : new HashSet<>(assignedCells);
-            steps.addSteps(retainedCells.size());
-            cells.removeIf(cell ->
-                    values.contains(canonicalizeNan(type.element(), cell.getValue())) && !retainedCells.contains(cell));
+            cells.removeIf(cell -> values.contains(canonicalizeNan(type.element(), cell.getValue())));
             return;
         }
         checkElementCount(cells.size() + elements.size());

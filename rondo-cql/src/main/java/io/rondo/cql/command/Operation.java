@@ -33,9 +33,7 @@ public record Operation(Kind kind, int columnId, DataType type, byte @Nullable [
         SUBTRACT('-'),
         MULTIPLY('*'),
         DIVIDE('/'),
-        REMAINDER('%'),
-        /** Removes values from a list, except at the indexes that its mutation has set. Requires release 0.6.0 on every node. */
-        SUBTRACT_UNASSIGNED(' ');
+        REMAINDER('%');
 
         private final char operator;
 
@@ -70,9 +68,7 @@ public record Operation(Kind kind, int columnId, DataType type, byte @Nullable [
 
     /** Whether this operation can only remove cells or elements. */
     boolean isDeletion() {
-        return operand.equals(Operand.NULL)
-                || (kind == Kind.SUBTRACT && type.isMultiCell())
-                || kind == Kind.SUBTRACT_UNASSIGNED;
+        return operand.equals(Operand.NULL) || (kind == Kind.SUBTRACT && type.isMultiCell());
     }
 
     void write(ByteWriter writer) {

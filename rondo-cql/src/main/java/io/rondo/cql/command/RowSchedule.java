@@ -21,7 +21,7 @@ final class RowSchedule {
         int getColumnId();
     }
 
-    record Change(int order, int mutationIndex, Operation operation, int ttlSeconds) implements Action {
+    record Change(int order, Operation operation, int ttlSeconds) implements Action {
         @Override
         public int getColumnId() {
             return operation.columnId();
@@ -64,11 +64,8 @@ final class RowSchedule {
                 case Mutation.Update update -> {
                     List<Action> actions = getActions(program, update.rowIndex());
                     for (int index = 0; index < update.operations().size(); index++) {
-                        actions.add(new Change(
-                                actionCount++,
-                                mutationCount - 1,
-                                update.operations().get(index),
-                                update.ttlSeconds()));
+                        actions.add(
+                                new Change(actionCount++, update.operations().get(index), update.ttlSeconds()));
                     }
                 }
                 case Mutation.Delete delete -> addDelete(delete.start(), delete.end());

@@ -159,8 +159,7 @@ final class StagedWrites {
         for (int index = startIndex; index < endIndex && actions.get(index).order() < failedOrder; index++) {
             rows.getSteps().addSteps(ACTION_STEPS);
             switch (actions.get(index)) {
-                case Change(int order, int mutationIndex, Operation operation, int ttlSeconds) -> {
-                    column.setMutationIndex(mutationIndex);
+                case Change(int order, Operation operation, int ttlSeconds) -> {
                     try {
                         column.applyOperation(operation, timestampMicros, ttlSeconds);
                     } catch (CqlException e) {

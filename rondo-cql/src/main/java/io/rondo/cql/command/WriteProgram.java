@@ -62,12 +62,6 @@ public record WriteProgram(
         return resultContext == null ? 0 : Integer.BYTES + resultContext.length;
     }
 
-    public boolean hasOperation(Operation.Kind kind) {
-        return mutations.stream()
-                .anyMatch(mutation -> mutation instanceof Mutation.Update update
-                        && update.operations().stream().anyMatch(operation -> operation.kind() == kind));
-    }
-
     /** About the number of rows and slices that the program names. */
     public int countRows() {
         return Math.max(rows.size(), mutations.size()) + selection.spans().size();

@@ -8,7 +8,6 @@ import io.rondo.cql.command.CommandResult;
 import io.rondo.cql.command.Fingerprint;
 import io.rondo.cql.command.GuardedSubmission;
 import io.rondo.cql.command.InputSizeCheck;
-import io.rondo.cql.command.Operation;
 import io.rondo.cql.command.RequestGuard;
 import io.rondo.cql.command.RequestId;
 import io.rondo.cql.command.ResultCallback;
@@ -88,11 +87,6 @@ final class Submitter {
                         + " tests and changes a number that an earlier statement writes, "
                         + "which is refused until the upgrade of every node from release 0.4.0 is complete");
             }
-        }
-        if (!execution.supportsRelease06() && program.hasOperation(Operation.Kind.SUBTRACT_UNASSIGNED)) {
-            throw invalid(
-                    "A statement that may assign a value to a list index and also remove that value from the list "
-                            + "is refused until every node runs release 0.6.0");
         }
         long knownNanos = Costs.estimateWrite(tokens.length, program.countRows(), countBytes(execution.getValues()));
         ResultCallback callback = new ResultCallback(execution, CqlException::ofWriteFailure, formatter);

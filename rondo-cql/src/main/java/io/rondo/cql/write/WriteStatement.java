@@ -203,7 +203,7 @@ record WriteStatement(
         for (ColumnUpdate update : updates) {
             update.bind(bindings, operations);
         }
-        return ListOperations.orderIndexes(operations);
+        return operations;
     }
 
     private int bindTtlSeconds(Bindings bindings) {

@@ -134,7 +134,6 @@ final class WriteStatementCompiler {
 
     private WhereClause compileUpdate(DataStatement.Update update) {
         Map<Column, Boolean> isReplacedByColumn = new HashMap<>();
-        List<List<ColumnUpdate>> assignments = new ArrayList<>();
         for (DataStatement.Assignment assignment : update.assignments()) {
             List<ColumnUpdate> steps = ColumnUpdate.compile(compiler, lets, assignment);
             Column column = steps.getFirst().target().column();
@@ -143,9 +142,8 @@ final class WriteStatementCompiler {
             if (wasReplaced != null && (wasReplaced || isReplaced)) {
                 throw CqlException.syntax("Multiple incompatible setting of column " + column.name());
             }
-            assignments.add(steps);
+            updates.addAll(steps);
         }
-        updates.addAll(ListOperations.orderRemovals(assignments));
         return WhereClause.compile(compiler, update.where());
     }
 
