@@ -39,8 +39,8 @@ final class Operators {
         String leftName = "arg0" + function;
         String rightName = "arg1" + function;
         if (hint instanceof NativeType type && type.isNumeric() && !compiler.compilesSelectors()) {
-            left = compileFlexible(compiler, arithmetic.left(), leftName, hint, true);
-            right = compileFlexible(compiler, arithmetic.right(), rightName, hint, true);
+            left = compileNumericValue(compiler, arithmetic.left(), leftName, type);
+            right = compileNumericValue(compiler, arithmetic.right(), rightName, type);
         } else if (isFlexible(arithmetic.left()) && !isFlexible(arithmetic.right())) {
             right = compiler.compileInferred(arithmetic.right(), rightName, hint);
             DataType leftHint = right.type() == NativeType.DURATION ? hint : right.type();
@@ -87,6 +87,17 @@ final class Operators {
             }
         }
         throw invalid("The operator %s is not defined for %s and %s".formatted(operator, left.type(), right.type()));
+    }
+
+    /** Compiles a value for a receiver of the numeric {@code type}, which literals take also in parentheses and negations. */
+    static Term compileNumericValue(TermCompiler compiler, Expression value, String name, NativeType type) {
+        return switch (value) {
+            case Expression.Tuple tuple
+            when tuple.elements().size() == 1 ->
+                compileNumericValue(compiler, tuple.elements().getFirst(), name, type);
+            case Expression.Negation negation -> negate(compileNumericValue(compiler, negation.operand(), name, type));
+            default -> compileFlexible(compiler, value, name, type, true);
+        };
     }
 
     static Term negate(Term operand) {

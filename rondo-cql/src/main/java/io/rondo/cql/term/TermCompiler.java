@@ -11,6 +11,7 @@ import io.rondo.cql.syntax.Expression;
 import io.rondo.cql.syntax.TypeName;
 import io.rondo.cql.type.DataType;
 import io.rondo.cql.type.Literals;
+import io.rondo.cql.type.NativeType;
 import io.rondo.cql.type.TupleType;
 import java.util.HashSet;
 import java.util.List;
@@ -77,7 +78,9 @@ public final class TermCompiler {
             case Expression.ListLiteral _, Expression.SetLiteral _, Expression.MapLiteral _, Expression.Tuple _ ->
                 CompositeLiterals.compile(this, expression, name, type);
             default -> {
-                Term term = compileInferred(expression, name, type);
+                Term term = type instanceof NativeType scalar && scalar.isNumeric() && !compilesSelectors()
+                        ? Operators.compileNumericValue(this, expression, name, scalar)
+                        : compileInferred(expression, name, type);
                 if (!Conversions.isAssignable(term.type(), type)) {
                     throw invalid(
                             "Cannot assign a value of type %s to \"%s\" of type %s".formatted(term.type(), name, type));
@@ -91,7 +94,13 @@ public final class TermCompiler {
     public Term compileInferred(Expression expression, String name, @Nullable DataType hint) {
         return switch (expression) {
             case Expression.Identifier identifier -> Term.ofColumn(resolveColumn(identifier));
-            case Expression.Literal literal -> compile(literal, name, Literals.getDefaultType(literal));
+            case Expression.Literal literal -> {
+                NativeType type = Literals.getDefaultType(literal);
+                if (type == NativeType.DECIMAL && compilesSelectors()) {
+                    getSchema().recordChangedSelectorType();
+                }
+                yield compile(literal, name, type);
+            }
             case Expression.TypeHint typeHint -> compile(typeHint.operand(), name, resolveType(typeHint.type()));
             case Expression.Cast cast ->
                 Conversions.cast(compileInferred(cast.operand(), name, null), resolveType(cast.type()));

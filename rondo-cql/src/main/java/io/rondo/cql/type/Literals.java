@@ -59,7 +59,15 @@ public final class Literals {
                         ? NativeType.INT
                         : length <= Long.BYTES ? NativeType.BIGINT : NativeType.VARINT;
             }
-            case FLOAT -> NativeType.DOUBLE;
+            case FLOAT -> {
+                double rounded = Numbers.toNumber(NativeType.DOUBLE, parse(NativeType.DOUBLE, literal.text()))
+                        .doubleValue();
+                boolean losesDigits = Double.isFinite(rounded)
+                        && BigDecimal.valueOf(rounded)
+                                        .compareTo(Values.toDecimal(parse(NativeType.DECIMAL, literal.text())))
+                                != 0;
+                yield losesDigits ? NativeType.DECIMAL : NativeType.DOUBLE;
+            }
             case BOOLEAN -> NativeType.BOOLEAN;
             case UUID -> NativeType.UUID;
             case BLOB -> NativeType.BLOB;

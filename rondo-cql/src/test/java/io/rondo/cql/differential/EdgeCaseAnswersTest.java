@@ -172,6 +172,36 @@ class EdgeCaseAnswersTest {
         assertThat(session.run("SELECT " + selector + " FROM t")).containsExactly(expected);
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "decimal, 2 * (1234567.123456789012345678), 2469134.246913578024691356",
+        "decimal, -(1234567.123456789012345678), -1234567.123456789012345678",
+        "double, 0.5 + (1) / (4), 0.75",
+        "double, -(1) / -(4), 0.25",
+        "tinyint, 2 * (3), 6",
+        "bigint, (2000000000) * (2), 4000000000"
+    })
+    void literalInParenthesesHasTheTypeOfItsColumn(String type, String value, String expected) {
+        session.define("ALTER TABLE t ADD amount " + type);
+        session.run("INSERT INTO t (k, c, amount) VALUES (1, 1, %s)".formatted(value));
+
+        assertThat(session.run("SELECT amount FROM t")).containsExactly(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "n + 1234567.123456789012345678, decimal, 1234568.123456789012345678",
+        "-(1234567.123456789012345678) + b, decimal, -1234566.123456789012345678",
+        "b * 1.10, double, 1.1"
+    })
+    void literalOfASelectorIsADecimalIfADoubleWouldLoseDigits(String selector, String type, String expected) {
+        session.run("INSERT INTO t (k, c, n, b) VALUES (1, 1, 1, 1)");
+        String select = "SELECT " + selector + " FROM t";
+
+        assertThat(session.run(select)).containsExactly(expected);
+        assertThat(session.prepare(select).getResultColumns().getFirst().type()).hasToString(type);
+    }
+
     @Test
     void negatedCounterIsACounter() {
         session.define("CREATE TABLE visits (k int PRIMARY KEY, n counter)");
