@@ -8,4 +8,7 @@
 - **Test.** `ExpiryTest`.
 - **Cost.** Such a query reserves more memory.
 - **Open.** Longer runs of expired rows still wait. Large reads queue for up to 5 s, while the Java driver waits for 2 s (`ReadBudgetTest`, expected to fail):
-  a shorter timeout would refuse reads that other clients get, and serving the newest first would end the documented arrival order. The share of scans beside load is unchanged.
+  a shorter timeout would refuse reads that other clients get, and serving the newest first would end the documented arrival order.
+- **Tried and undone.** The backoff of scans ignored stalls of more than twice the cost of the expensive requests in their window. On one node of one core, beside half of its peak, a count of 100,000 rows
+  then took 8.6 s instead of 9.9 s, and 0.05 s when idle. With 20 clients, 9 of 39 counts succeeded instead of 8 of 37. Each is one run on a shared machine, and none ended within the Java driver's 2 s.
+  So this is no fix. A larger share would come out of the latency of conditional writes.
