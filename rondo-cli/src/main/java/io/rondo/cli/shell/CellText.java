@@ -6,7 +6,10 @@ import com.datastax.oss.driver.api.core.type.DataType;
 import com.datastax.oss.protocol.internal.util.Bytes;
 import io.rondo.cql.CqlException;
 import io.rondo.cql.syntax.ConstantParser;
+import io.rondo.cql.type.Literals;
 import io.rondo.cql.type.NativeType;
+import io.rondo.cql.type.ValueText;
+import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -44,7 +47,10 @@ final class CellText {
 
     @Nullable
     String format(Row row, int index) {
-        ByteBuffer value = row.getBytesUnsafe(index);
+        return format(row.getBytesUnsafe(index));
+    }
+
+    private @Nullable String format(@Nullable ByteBuffer value) {
         if (value == null) {
             return null;
         }
@@ -53,11 +59,50 @@ final class CellText {
                 : ScalarText.format(scalarType, Bytes.getArray(value));
     }
 
+    /**
+     * The token depends on the serialized bytes of a partition key. So if the text of a key denotes other bytes, as for
+     * an unset or absent field, returns {@code value} in hexadecimal.
+     */
+    @Nullable
+    String formatForExport(@Nullable ByteBuffer value) {
+        String text = format(value);
+        if (value == null || text == null || !hasHexadecimalForm() || isTextOf(text, value)) {
+            return text;
+        }
+        return ValueText.format(NativeType.BLOB, Bytes.getArray(value));
+    }
+
+    private boolean isTextOf(String text, ByteBuffer value) {
+        try {
+            return value.equals(parse(text));
+        } catch (CqlException e) {
+            return false;
+        }
+    }
+
+    private boolean hasHexadecimalForm() {
+        return isPrimaryKey
+                && (scalarType == null || scalarType == NativeType.FLOAT || scalarType == NativeType.DOUBLE);
+    }
+
+    private ByteBuffer parseHexadecimal(String text) {
+        byte[] value = Literals.parse(NativeType.BLOB, text.substring(2));
+        try {
+            var _ = KeyValues.decodeCanonical(type, ByteBuffer.wrap(value));
+        } catch (IllegalArgumentException | BufferUnderflowException | IndexOutOfBoundsException e) {
+            throw CqlException.invalid("the bytes are not a serialized value of type " + type.asCql(false, true));
+        }
+        return ByteBuffer.wrap(value);
+    }
+
     /** The serialized value; null for null. Throws {@link CqlException}. */
     @Nullable
     ByteBuffer parse(@Nullable String text) {
         if (text == null || (text.isBlank() && !isText())) {
             return null;
+        }
+        if (hasHexadecimalForm() && text.strip().startsWith("0x")) {
+            return parseHexadecimal(text.strip());
         }
         if (scalarType == null) {
             byte[] value = LiteralEncoder.encode(ConstantParser.parse(text), type, isPrimaryKey);

@@ -2,9 +2,11 @@ package io.rondo.cli.shell;
 
 import static java.util.Objects.requireNonNull;
 
+import com.datastax.oss.driver.api.core.CqlIdentifier;
 import com.datastax.oss.driver.api.core.CqlSession;
 import com.datastax.oss.driver.api.core.cql.ResultSet;
 import com.datastax.oss.driver.api.core.cql.Row;
+import com.datastax.oss.driver.api.core.metadata.schema.ColumnMetadata;
 import io.rondo.cli.CommandException;
 import io.rondo.cql.syntax.CopyStatement;
 import io.rondo.storage.DurableFiles;
@@ -14,6 +16,8 @@ import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.StreamSupport;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVPrinter;
@@ -90,10 +94,15 @@ final class CsvExport {
     }
 
     private void writeRows(ResultSet rows, CSVPrinter printer, CopyProgress progress) throws IOException {
-        List<CellText> cells = CellText.forColumns(rows.getColumnDefinitions());
+        Set<CqlIdentifier> keyNames = target.table().getPartitionKey().stream()
+                .map(ColumnMetadata::getName)
+                .collect(Collectors.toSet());
+        List<CellText> cells = StreamSupport.stream(rows.getColumnDefinitions().spliterator(), false)
+                .map(column -> new CellText(column.getType(), keyNames.contains(column.getName())))
+                .toList();
         for (Row row : rows) {
             for (int index = 0; index < cells.size(); index++) {
-                String text = cells.get(index).format(row, index);
+                String text = cells.get(index).formatForExport(row.getBytesUnsafe(index));
                 printer.print(text != null && cells.get(index).isText() ? escapeFormula(text) : text);
             }
             printer.println();

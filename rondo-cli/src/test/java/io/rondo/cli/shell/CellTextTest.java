@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.datastax.oss.driver.api.core.type.DataType;
 import com.datastax.oss.driver.api.core.type.DataTypes;
+import com.datastax.oss.driver.internal.core.type.UserDefinedTypeBuilder;
 import com.datastax.oss.protocol.internal.util.Bytes;
 import io.rondo.cql.CqlException;
 import io.rondo.cql.type.Literals;
@@ -16,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CellTextTest {
     static Stream<Arguments> getMalformedCells() {
@@ -55,6 +57,38 @@ class CellTextTest {
 
         assertThat(new CellText(DataTypes.INET).parse(text))
                 .isEqualTo(ByteBuffer.wrap(Literals.parse(NativeType.INET, text)));
+    }
+
+    static Stream<Arguments> getExportedKeys() {
+        DataType account = new UserDefinedTypeBuilder("game", "account")
+                .withField("player", DataTypes.INT)
+                .withField("realm", DataTypes.TEXT)
+                .build();
+        return Stream.of(
+                Arguments.of(account, "0x0000000400000007ffffffff", "{player:7,realm:null}"),
+                Arguments.of(account, "0x0000000400000007fffffffe", null),
+                Arguments.of(account, "0x0000000400000007", null),
+                Arguments.of(DataTypes.listOf(DataTypes.tupleOf(DataTypes.INT)), "0x0000000100000004fffffffe", null),
+                Arguments.of(DataTypes.DOUBLE, "0x7ff8000000000000", "NaN"),
+                Arguments.of(DataTypes.DOUBLE, "0xfff8000000000000", null));
+    }
+
+    @ParameterizedTest
+    @MethodSource("getExportedKeys")
+    void exportKeepsTheBytesOfAPartitionKey(DataType type, String hexadecimal, String literal) {
+        CellText cell = new CellText(type, true);
+        ByteBuffer key = Bytes.fromHexString(hexadecimal);
+
+        assertThat(cell.parse(cell.formatForExport(key))).isEqualTo(key);
+        assertThat(cell.formatForExport(key)).isEqualTo(literal == null ? hexadecimal : literal);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"0x00", "0x0000000400", "0x0000000107", "0x7fffffff", "0xz"})
+    void refusesMalformedBytesOfAKey(String text) {
+        CellText cell = new CellText(DataTypes.tupleOf(DataTypes.INT), true);
+
+        assertThatThrownBy(() -> cell.parse(text)).isInstanceOf(CqlException.class);
     }
 
     @Test
