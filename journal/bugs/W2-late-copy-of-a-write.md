@@ -46,6 +46,8 @@ The tester's script sold 18 items twice before, and none in two runs after. Test
 | Copy | Cause | Fix |
 |---|---|---|
 | Of a Node.js batch | That driver renews its timestamp after `UNPREPARED`. Leaving the timestamp out of the hash hid copies behind equal batches. | The connection remembers the first timestamp. |
+| Of such a batch, sent to another node with the renewed timestamp | Only the first timestamp had a receipt. | It stores one for both. |
+| Of a gocql batch | After `UNPREPARED`, gocql resends a batch even if it has abandoned it. | It is judged like an unprepared statement of Java, and gets a `ReadTimeout` that gocql does not retry. |
 | Of a write with a TTL | An expiry changes no stored byte, so the copy revived the row. | A late copy that starts a TTL is refused. |
 | Of a batch with a generated partition key | Each copy had another first token. | Such a batch stores a receipt in each token. |
 | Of a write that calls `uuid()` or `now()` | It counted as repeatable, and added a second element to a map. | It gets `WriteTimeout`. If all of its partition keys are generated, it still applies twice. |
@@ -68,7 +70,7 @@ The tester's script sold 18 items twice before, and none in two runs after. Test
 
 - The coordinator has sent the response, the connection stays open on its side, and the driver never gets it. The resend is then the same frame, in the same state of every node, as a new
   write after a response that did arrive. Only a request ID tells them apart.
-- An unprepared statement cannot be answered with `UNPREPARED`. Its speculative execution is refused only if it commits twice its delay after the first, or 250 ms late. In the run above, 1 of 9,564 such reads was wrong.
+- An unprepared statement of Java, or a batch of gocql, cannot be answered with `UNPREPARED`. Its speculative execution is refused only if it commits twice its delay after the first, or 250 ms late. In the run above, 1 of 9,564 such reads was wrong.
 - If one client sends the same statement and values concurrently, a copy is recognized only once it is 250 ms late, and only the last write's response is checked.
   Otherwise threads that overtake each other would starve.
 - If Node.js abandons a batch that got `UNPREPARED`, the next equal batch on that connection can get `WriteTimeout`.

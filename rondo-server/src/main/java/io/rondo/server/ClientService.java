@@ -5,6 +5,7 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.handler.ssl.SslContext;
 import io.rondo.cql.auth.AccessControl;
 import io.rondo.cql.command.BoundedDatabase;
+import io.rondo.cql.plan.WriteStamp;
 import io.rondo.cql.priority.LowPriorityService;
 import io.rondo.cql.reclaim.CoveredSchema;
 import io.rondo.cql.reclaim.Sweeper;
@@ -183,6 +184,9 @@ final class ClientService {
         }
         awaitBriefly(initializer.drain());
         if (initializer.getConnectionCount() == 0 && membership.getClock().supportsRelease06()) {
+            // Until then, peers must learn from this node that a Python client's resend is no update of another
+            // process.
+            TimeUnit.MICROSECONDS.sleep(WriteStamp.MAX_REORDERING_MICROS);
             CompletableFuture<Boolean> announcement = new CompletableFuture<>();
             loops.getControlLoop().execute(() -> membership.announceDrain(() -> announcement.complete(true)));
             announcement

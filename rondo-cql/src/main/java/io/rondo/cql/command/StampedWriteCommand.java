@@ -121,8 +121,11 @@ final class StampedWriteCommand implements Command {
         // Which of the tokens all copies have in common is unknown if one is generated.
         for (int index = 0; index < (volatility.hasGeneratedToken() ? write.getTokens().length : 1); index++) {
             receiptKeys.add(WriteReceipt.getKey(write.getTokens()[index], stamp.hash()));
-            reads.add(Span.ofKey(receiptKeys.getLast()));
+            if (stamp.renewedHash() != stamp.hash()) {
+                receiptKeys.add(WriteReceipt.getKey(write.getTokens()[index], stamp.renewedHash()));
+            }
         }
+        receiptKeys.forEach(key -> reads.add(Span.ofKey(key)));
         if (readsDeletedSpans) {
             streamDeletedSpans().forEach(reads::add);
         }
@@ -154,14 +157,18 @@ final class StampedWriteCommand implements Command {
     }
 
     static ByteWriter writeStamp(ByteWriter writer, WriteStamp stamp) {
-        return WriteReceipt.writeOrigin(writer.writeLong(stamp.hash()), stamp.origin())
+        return WriteReceipt.writeOrigin(writer.writeLong(stamp.hash()).writeLong(stamp.renewedHash()), stamp.origin())
                 .writeBoolean(stamp.isUnique())
                 .writeByte(stamp.renewal().ordinal());
     }
 
     static WriteStamp readStamp(ByteReader reader) {
         return new WriteStamp(
-                reader.readLong(), WriteReceipt.readOrigin(reader), reader.readBoolean(), RENEWALS[reader.readByte()]);
+                reader.readLong(),
+                reader.readLong(),
+                WriteReceipt.readOrigin(reader),
+                reader.readBoolean(),
+                RENEWALS[reader.readByte()]);
     }
 
     @Override
@@ -219,7 +226,10 @@ final class StampedWriteCommand implements Command {
         byte[] result = write.execute(workspace, timestampMicros);
         WriteReceipt updated =
                 receipt.recordRun(stamp, timestampMicros, digestRows(workspace), CommandResult.isApplied(result));
-        storeReceipt(workspace, updated);
+        // Of two counter updates in one microsecond, the first one's response is known to be sent.
+        storeReceipt(
+                workspace,
+                suspicion == Refusal.DUPLICATE && updatesCounter() ? updated.replaceConnection(stamp) : updated);
         return result;
     }
 
@@ -239,9 +249,12 @@ final class StampedWriteCommand implements Command {
     /** A copy may run again where that undoes nothing, so a resend after a lost response normally succeeds. */
     private @Nullable Refusal findRefusal(
             Refusal refusal, WriteReceipt receipt, Workspace workspace, long timestampMicros) {
-        // Several Python processes can update a counter in the same microsecond. A resend needs a lost response.
+        // Several Python processes can update a counter in the same microsecond, which is likely only if it is busy.
         if (refusal == Refusal.DUPLICATE && updatesCounter() && !receipt.isLate(stamp, timestampMicros)) {
-            return earlierResponse == EarlierResponse.UNCHECKED ? Refusal.UNCHECKED_RESPONSE : null;
+            if (earlierResponse == EarlierResponse.UNCHECKED) {
+                return Refusal.UNCHECKED_RESPONSE;
+            }
+            return digestRows(workspace) == receipt.rowDigest() ? refusal : null;
         }
         // The failure of a lower copy's condition must not overtake the success of the higher one.
         if (refusal == Refusal.SUPERSEDED

@@ -113,7 +113,7 @@ public record WriteReceipt(
             return Refusal.UNANSWERED;
         }
         if (matchesStamp(stamp, timestampMicros)) {
-            return stamp.getTimestamp() == origin.timestamp() ? Refusal.DUPLICATE : Refusal.SUPERSEDED;
+            return hasSameTimestamp(stamp) ? Refusal.DUPLICATE : Refusal.SUPERSEDED;
         }
         if (!mayPrecedeCopy(stamp)) {
             return null;
@@ -147,10 +147,16 @@ public record WriteReceipt(
 
     /** Whether the write with {@code stamp} may be a copy that the driver sent no later than one that has run. */
     private boolean matchesStamp(WriteStamp stamp, long timestampMicros) {
-        if (stamp.getTimestamp() >= origin.timestamp()) {
-            return stamp.getTimestamp() == origin.timestamp() && !hasConnection(stamp);
+        if (hasSameTimestamp(stamp)) {
+            return !hasConnection(stamp);
         }
-        return (stamp.renewal() != Renewal.RARE && !isSentConcurrently(stamp)) || isLate(stamp, timestampMicros);
+        return stamp.getTimestamp() < origin.timestamp()
+                && (!isSentConcurrently(stamp) || isLate(stamp, timestampMicros));
+    }
+
+    /** A timestamp that is part of the hash has matched, although {@link #origin} may hold the one from before a renewal. */
+    private boolean hasSameTimestamp(WriteStamp stamp) {
+        return stamp.renewal() == Renewal.RARE ? !equals(ABSENT) : stamp.getTimestamp() == origin.timestamp();
     }
 
     /** Whether the write with {@code stamp} may be a copy that the driver sent after the write of {@link #origin}. */

@@ -6,11 +6,12 @@ import io.rondo.protocol.api.WriteOrigin;
  * What identifies the copies of a write that has no request ID.
  *
  * @param hash equal in all copies
+ * @param renewedHash that of the copies which the driver sends after it has renewed the timestamp; normally {@code hash}
  * @param origin its connection differs between copies. Its timestamp is compared only with others of the same hash, and a later
  *     copy never has a lower one.
  * @param isUnique whether the driver gives no two requests the same timestamp
  */
-public record WriteStamp(long hash, WriteOrigin origin, boolean isUnique, Renewal renewal) {
+public record WriteStamp(long hash, long renewedHash, WriteOrigin origin, boolean isUnique, Renewal renewal) {
     /** By how much the writes that one client sends concurrently normally overtake each other. */
     public static final long MAX_REORDERING_MICROS = 250_000;
 
@@ -21,6 +22,10 @@ public record WriteStamp(long hash, WriteOrigin origin, boolean isUnique, Renewa
         ALWAYS,
         /** Always, and {@code UNPREPARED} makes the driver resend the write if and only if it still waits for it. */
         ALWAYS_PREPARED
+    }
+
+    public WriteStamp(long hash, WriteOrigin origin, boolean isUnique, Renewal renewal) {
+        this(hash, hash, origin, isUnique, renewal);
     }
 
     public long getTimestamp() {

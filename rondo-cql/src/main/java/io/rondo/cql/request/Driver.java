@@ -47,19 +47,27 @@ public record Driver(String name, String clientId, String clientAddress) {
     @Nullable
     WriteStamp findStamp(Message message, WriteOrigin origin, long refusedTimestamp, boolean isPrepared) {
         long timestamp = origin.timestamp();
-        Renewal renewal = getRenewal(isPrepared);
+        Renewal renewal = getRenewal(message, isPrepared);
         if (timestamp == StatementMessage.NO_TIMESTAMP
                 || timestamp == refusedTimestamp
                 || (renewal != Renewal.RARE && isFarLower(timestamp, refusedTimestamp))) {
             return null;
         }
+        long hash = hashWrite(message, renewal, timestamp);
+        long renewedHash = message instanceof BatchMessage batch && batch.timestamp != timestamp
+                ? hashWrite(message, renewal, batch.timestamp)
+                : hash;
+        return new WriteStamp(hash, renewedHash, origin, !clientId.isEmpty() || isPython(), renewal);
+    }
+
+    private long hashWrite(Message message, Renewal renewal, long timestamp) {
         Digest digest = digestContent(message).addText(clientId);
         if (renewal == Renewal.RARE) {
             digest.addLong(timestamp);
         } else if (clientId.isEmpty()) {
             digest.addText(clientAddress);
         }
-        return new WriteStamp(digest.toLong(), origin, !clientId.isEmpty() || isPython(), renewal);
+        return digest.toLong();
     }
 
     /** Whether the difference exceeds that between frames that the threads of one client have reordered. */
@@ -84,11 +92,11 @@ public record Driver(String name, String clientId, String clientAddress) {
 
     /**
      * Version 4 of the Java driver and gocql generate a timestamp for each copy. Version 3 sends no client ID, nor does gocql,
-     * which resends even an unprepared request after {@code UNPREPARED}.
+     * which resends even an unprepared request after {@code UNPREPARED}, and a batch even if it no longer waits for it.
      */
-    private Renewal getRenewal(boolean isPrepared) {
+    private Renewal getRenewal(Message message, boolean isPrepared) {
         if (isGocql()) {
-            return Renewal.ALWAYS_PREPARED;
+            return message instanceof BatchMessage ? Renewal.ALWAYS : Renewal.ALWAYS_PREPARED;
         }
         if (isJava() && !clientId.isEmpty()) {
             return isPrepared ? Renewal.ALWAYS_PREPARED : Renewal.ALWAYS;

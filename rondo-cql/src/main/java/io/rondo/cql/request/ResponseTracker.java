@@ -30,7 +30,7 @@ public final class ResponseTracker {
         return isPending ? ResponseStatus.PENDING : ResponseStatus.SENT;
     }
 
-    /** Records that the connection has closed without being drained. Only the Java and Python drivers then resend what can be mistaken for a new write. */
+    /** Records that the connection has closed, and its driver may lack responses. Only the Java and Python drivers then resend what can be mistaken for a new write. */
     public void recordAbort(Session session) {
         if (session.getDriver().isJava() || session.getDriver().isPython()) {
             abortedConnectionIds.put(session.getConnectionId(), true);

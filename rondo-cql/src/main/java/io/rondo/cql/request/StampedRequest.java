@@ -7,6 +7,7 @@ import io.rondo.cql.plan.WriteStamp.Renewal;
 import io.rondo.protocol.api.WriteOrigin;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -23,6 +24,9 @@ record StampedRequest(Environment environment, Request request, WriteStamp stamp
     private static final long PREPARATION_POLL_MILLIS = 2;
     private static final int MAX_PREPARATION_POLL_COUNT = 25;
 
+    /** A counter that is busy enough for two processes to update it in one microsecond changes again within this time. */
+    private static final long PYTHON_CHECK_DELAY_MILLIS = 50;
+
     @Override
     public WriteStamp getStamp() {
         return stamp;
@@ -30,11 +34,12 @@ record StampedRequest(Environment environment, Request request, WriteStamp stamp
 
     @Override
     public void checkResponseSent(WriteOrigin origin, Consumer<Boolean> action) {
+        Executor executor = request.getSession().getDriver().isPython()
+                ? CompletableFuture.delayedExecutor(
+                        PYTHON_CHECK_DELAY_MILLIS, TimeUnit.MILLISECONDS, environment.executor())
+                : environment.executor();
         request.continueAfter(
-                environment
-                        .cluster()
-                        .checkResponseSent(origin)
-                        .thenApplyAsync(Function.identity(), environment.executor()),
+                environment.cluster().checkResponseSent(origin).thenApplyAsync(Function.identity(), executor),
                 // A driver that has lost this connection may have resent this very request.
                 isSent -> action.accept(isSent && !request.getSession().isClosed()));
     }
@@ -49,7 +54,17 @@ record StampedRequest(Environment environment, Request request, WriteStamp stamp
 
     @Override
     public void requestResend(long earlierTimestamp) {
-        requestResend(earlierTimestamp, MAX_PREPARATION_POLL_COUNT);
+        // After UNPREPARED, gocql resends even a batch that it has abandoned. No copy of one has an equal timestamp.
+        if (request.getSession().getDriver().isGocql()
+                && stamp.renewal() == Renewal.ALWAYS
+                && stamp.getTimestamp() != earlierTimestamp) {
+            if (stamp.getTimestamp() < earlierTimestamp) {
+                request.getSession().setRefusedTimestamp(stamp.getTimestamp());
+            }
+            request.fail(createResendException(earlierTimestamp));
+        } else {
+            requestResend(earlierTimestamp, MAX_PREPARATION_POLL_COUNT);
+        }
     }
 
     /** Waits briefly to send {@code UNPREPARED}, because the driver does not retry a {@link ResendException} after another retry. */
@@ -75,7 +90,11 @@ record StampedRequest(Environment environment, Request request, WriteStamp stamp
         request.fail(
                 isPrepared || session.getDriver().isGocql()
                         ? new UnpreparedException(Objects.requireNonNullElse(preparedId, new byte[0]))
-                        : new ResendException("This client has sent the same write with the driver timestamp "
-                                + earlierTimestamp + ", and its rows have changed since; nothing was applied"));
+                        : createResendException(earlierTimestamp));
+    }
+
+    private static ResendException createResendException(long earlierTimestamp) {
+        return new ResendException("This client has sent the same write with the driver timestamp " + earlierTimestamp
+                + ", and its rows have changed since; nothing was applied");
     }
 }

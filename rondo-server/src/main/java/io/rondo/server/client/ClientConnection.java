@@ -148,7 +148,10 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
     public void handlerRemoved(ChannelHandlerContext context) {
         handshakeTimer.cancel(false);
         session.markClosed();
-        if (drain == null || pendingRequests.getCount() > 0) {
+        // If its write fails, the Python driver resends even the requests whose responses it has yet to read.
+        if (drain == null
+                || pendingRequests.getCount() > 0
+                || session.getDriver().isPython()) {
             processor.getResponseTracker().recordAbort(session);
         }
         reader.close();

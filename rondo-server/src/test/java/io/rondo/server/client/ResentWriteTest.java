@@ -36,6 +36,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ResentWriteTest {
     private static final String JAVA = "Apache Cassandra Java Driver";
     private static final String NODE = "Apache Cassandra Node.js Driver";
+    private static final String PYTHON = "DataStax Python Driver";
     private static final String GOCQL = "gocql";
     private static final String SET_A = "UPDATE ks.t SET v = 'a' WHERE k = 1";
     private static final String INCREMENT = "UPDATE ks.counters SET c = c + 1 WHERE k = 1";
@@ -97,6 +98,51 @@ class ResentWriteTest {
         clients.getLast().call(copies.get(clients.getLast()));
 
         assertThat(readValues()).containsExactly("b");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void copyWithTheRenewedTimestampOfANodeJsBatchUndoesNothing(boolean isPreparingNodeFirst) throws IOException {
+        connectDriver(NODE);
+        byte[] id = prepareStatement(healthy, SET_A);
+        assertThat(stalled.call(createBatch(id, 10))).isInstanceOf(Unprepared.class);
+        prepareStatement(stalled, SET_A);
+        List<RawClient> clients = isPreparingNodeFirst ? List.of(stalled, healthy) : List.of(healthy, stalled);
+        assertThat(clients.getFirst().call(createBatch(id, 15))).isInstanceOf(Result.class);
+        applyWrite(SET_B, 20);
+
+        assertThat(clients.getLast().call(createBatch(id, 15))).isInstanceOf(WriteTimeout.class);
+        assertThat(readValues()).containsExactly("b");
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {10, 200_000})
+    void abandonedBatchOfGocqlIsNotResent(long timestamp) throws IOException {
+        connectDriver(GOCQL);
+        byte[] id = prepareStatement(stalled, SET_A);
+        long startMicros = cluster.clusterMicros.getAsLong();
+        cluster.clusterMicros = () -> startMicros;
+        assertThat(healthy.call(createBatch(prepareStatement(healthy, SET_A), 100_000)))
+                .isInstanceOf(Result.class);
+        applyWrite(SET_B, 300_000);
+        cluster.clusterMicros = () -> startMicros + 1_000_000;
+
+        assertThat(stalled.call(createBatch(id, timestamp))).isInstanceOf(ReadTimeout.class);
+        assertThat(readValues()).containsExactly("b");
+    }
+
+    @Test
+    void repeatedBatchesOfGocqlOnAlternatingConnectionsAllApply() throws IOException {
+        connectDriver(GOCQL);
+        long startMicros = cluster.clusterMicros.getAsLong();
+        for (int index = 0; index < 12; index++) {
+            long timestamp = 1000L * index;
+            cluster.clusterMicros = () -> startMicros + timestamp;
+            RawClient client = index % 4 < 2 ? healthy : stalled;
+
+            assertThat(client.call(createBatch(index % 2 == 0 ? SET_A : SET_B, timestamp)))
+                    .isInstanceOf(Result.class);
+        }
     }
 
     @Test
@@ -245,17 +291,53 @@ class ResentWriteTest {
     }
 
     @Test
-    void counterUpdatesOfTwoPythonProcessesInOneMicrosecondBothApply() throws Exception {
+    void counterUpdateThatPythonResendsAfterADrainAppliesOnce() throws Exception {
         createCounter();
         assertThat(send(stalled, INCREMENT, 10)).isInstanceOf(Result.class);
+        applyWrite(INCREMENT, 11);
+        cluster.nodes.get(1).initializer.drain().join();
 
-        applyWrite(INCREMENT, 10);
-
+        assertThat(send(healthy, INCREMENT, 10)).isInstanceOf(WriteTimeout.class);
         assertThat(readCounter()).isEqualTo(2);
     }
 
+    @Test
+    void resendOfAnIdleCountersUpdateAppliesOnceWhileItsConnectionLooksOpen() throws Exception {
+        createCounter();
+        assertThat(send(stalled, INCREMENT, 10)).isInstanceOf(Result.class);
+
+        assertThat(send(healthy, INCREMENT, 10)).isInstanceOf(WriteTimeout.class);
+        assertThat(readCounter()).isEqualTo(1);
+    }
+
+    @Test
+    void updatesOfABusyCounterByTwoPythonProcessesInOneMicrosecondBothApply() throws Exception {
+        createCounter();
+        assertThat(send(stalled, INCREMENT, 10)).isInstanceOf(Result.class);
+        assertThat(send(stalled, INCREMENT, 11)).isInstanceOf(Result.class);
+
+        applyWrite(INCREMENT, 10);
+
+        assertThat(readCounter()).isEqualTo(3);
+    }
+
+    @Test
+    void resendOfTheSecondOfTwoCounterUpdatesInOneMicrosecondAppliesOnce() throws Exception {
+        createCounter();
+        applyWrite(INCREMENT, 10);
+        applyWrite(INCREMENT, 11);
+        assertThat(send(stalled, INCREMENT, 10)).isInstanceOf(Result.class);
+        applyWrite(INCREMENT, 12);
+        closeStalledConnection();
+
+        try (RawClient other = openConnection(2, PYTHON, "client")) {
+            assertThat(send(other, INCREMENT, 10)).isInstanceOf(WriteTimeout.class);
+        }
+        assertThat(readCounter()).isEqualTo(4);
+    }
+
     private void createCounter() throws IOException {
-        connectDriver("DataStax Python Driver");
+        connectDriver(PYTHON);
         healthy.query("CREATE TABLE ks.counters (k int PRIMARY KEY, c counter)");
         long nowMicros = cluster.clusterMicros.getAsLong();
         cluster.clusterMicros = () -> nowMicros;
