@@ -42,3 +42,10 @@ These are the changes from `84bc89f7` to `65c5c06f`.
 | `TransitionChecker` allows two joiners from three to five replicas. `ClonedClusterTest`, `FullDiskTest` and a schedule of `RingChangeTest` were rewritten. | Read | Justified |
 | `RowDamageTest` damages a block without the store's metadata. | Read | Justified for W9. Damage to that metadata still costs a node all of its rows. |
 | `EdgeCaseAnswersTest` lost the case `d * (1 / 2)`. | Read | That part of W50's fix was undone, and is a listed difference from Cassandra. |
+
+## Later changes
+
+| Change | Check | Verdict |
+|---|---|---|
+| `ClientSlowStartTest` models a node with a latency of 200 ms, not 20. | Two tests would fail at the old input. | **Weaker**, as the cost of [K22](bugs/K22-slow-start-refuses-pinned-clients.md): a node that is ten times slower than its peers now gets its whole share. The tests pin neither the initial limit nor the margin. |
+| `LossRulesTest` checks one range. | Read | Justified: the others now continue empty. |

@@ -8,4 +8,4 @@
 - **Test.** `ClientSlowStartTest.coldNodeThatCarriesItsLoadRefusesNothing`. The tests of the falling limit now model a node with a latency of 200 ms instead of 20, with the same bounds.
 - **Cost.** A cold node gets its whole share. Without any slow start, the CAS p99 after a restart [was 142 and 127 ms instead of 56 to 87](../sick-nodes.md#causes-and-changes). That was not measured again.
 - **Open.** A returned node that is overloaded by many light connections refuses pinned clients too, since a request does not show whether it has another node.
-  `overloadByManyConnectionsRefusesNoLightClient` is expected to fail. A node that sheds its clients also refuses pinned ones, for up to 8 s while it catches up.
+  `overloadByManyConnectionsRefusesNoLightClient` is expected to fail. In a reviewer's (a model's) calculation, about 50 connections suffice. A node that sheds its clients also refuses pinned ones, for up to 8 s while it catches up.

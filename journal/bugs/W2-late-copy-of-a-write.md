@@ -75,6 +75,8 @@ The tester's script sold 18 items twice before, and none in two runs after. Test
   Otherwise threads that overtake each other would starve.
 - If Node.js abandons a batch that got `UNPREPARED`, the next equal batch on that connection can get `WriteTimeout`.
 - Counter updates have a receipt only from [Python](W64-resent-counter-update.md). Other drivers resend one only if the application wrongly marks it as idempotent.
+- A copy from Java or gocql runs again if its rows are unchanged and the first response was sent. A tester (a model) marked a swap as idempotent, and speculation swapped twice.
+  Refusing that would make every repeated `v = v + 1` of a correct application depend on a resend.
 - Until every node runs 0.6.0, there are no receipts.
 
 ## Cost
