@@ -1,5 +1,6 @@
 package io.rondo.cli;
 
+import com.datastax.oss.driver.api.core.loadbalancing.NodeDistance;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -39,7 +40,8 @@ class DamagedRowsIT {
             cluster.run("start");
             cluster.run("wipe --node 3");
 
-            try (CqlSession session = cluster.connect(1)) {
+            // A cold coordinator that is short of CPU fails requests without any damage (K20).
+            try (CqlSession session = connectWithoutNode(cluster, 3)) {
                 Runnable readAndRebuild = () -> {
                     assertAllRows(session, cluster.getHost(1));
                     cluster.run("restart --node 3");
@@ -172,6 +174,14 @@ class DamagedRowsIT {
                 assertThat(session.execute("SELECT k FROM ks.t").all()).hasSize(1);
             }
         }
+    }
+
+    private static CqlSession connectWithoutNode(TestCluster cluster, int nodeNumber) {
+        InetSocketAddress address = new InetSocketAddress(cluster.getHost(nodeNumber), 9042);
+        return cluster.createSessionBuilder(1)
+                .withNodeDistanceEvaluator(
+                        (node, _) -> node.getEndPoint().resolve().equals(address) ? NodeDistance.IGNORED : null)
+                .build();
     }
 
     /** Leaves the cluster stopped. */
