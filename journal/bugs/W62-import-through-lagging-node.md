@@ -4,5 +4,5 @@
 - **Symptom.** After a table was recreated with `bigint`, the imported 100 became the bits of a double.
 - **Cause.** The shell encoded by the contact node's metadata, and bound the bytes to a statement that another node had prepared.
 - **Fix.** It compares the two before it writes. A file without a header or column list also needs the contact node to have fetched the schema.
-- **Test.** `CopyTargetTest`.
+- **Test.** `ShellPartitionIT.importThroughACutOffNodeNeverStoresAFormerType` and `CopyTargetTest`.
 - **Cost.** Such an import fails until another contact node is used.

@@ -1,11 +1,11 @@
 package io.rondo.cli;
 
-import com.datastax.oss.driver.api.core.loadbalancing.NodeDistance;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.datastax.oss.driver.api.core.CqlSession;
 import com.datastax.oss.driver.api.core.cql.SimpleStatement;
+import com.datastax.oss.driver.api.core.loadbalancing.NodeDistance;
 import com.datastax.oss.driver.api.core.metadata.Node;
 import io.rondo.cli.TestCluster.CommandResult;
 import io.rondo.cli.admin.StatusReport;

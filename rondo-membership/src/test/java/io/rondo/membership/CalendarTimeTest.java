@@ -210,6 +210,34 @@ class CalendarTimeTest {
     }
 
     @Test
+    void certificateDateIgnoresOneZoneThatAgreesWithLaggingClusterTime() {
+        cluster.addNodes(3, 3).forEach(node -> node.skewMicros = -240 * HOUR);
+        cluster.initializeAndWait(FakeCluster.PARAMETERS);
+
+        cluster.getNode(1).skewMicros = 0;
+        cluster.getNode(2).skewMicros = 0;
+        cluster.events.runFor(30 * SECOND);
+
+        assertThat(cluster.getNode(1).membership.getClock().getCertificateMicros())
+                .isCloseTo(cluster.getTrueMicros(), within(SECOND));
+    }
+
+    @Test
+    void certificateDateIgnoresClocksThatAreAllSlowAfterARestart() {
+        startWithLag(0);
+
+        for (FakeNode node : cluster.nodes) {
+            node.losePower();
+            node.skewMicros = -3L * 365 * 24 * HOUR;
+        }
+        cluster.nodes.forEach(FakeNode::start);
+        cluster.events.runFor(30 * SECOND);
+
+        assertThat(cluster.getNode(1).membership.getClock().getCertificateMicros())
+                .isCloseTo(cluster.getTrueMicros(), within(HOUR));
+    }
+
+    @Test
     void certificateDateCountsAnOutage() {
         startWithLag(0);
         cluster.nodes.forEach(FakeNode::losePower);

@@ -293,7 +293,7 @@ final class Components {
         batcher = new Batcher(
                 settings, ring, scheduler, roundTrips, observer, schemaFence, capacity, admission, coordinator);
         completion = new Completion(self, ring, observer, state, learner, watermarks, resolver);
-        readBatcher = new ReadBatcher(admission, scheduler, observer, state, reader);
+        readBatcher = new ReadBatcher(admission, scheduler, observer, state, reader, rowDamage);
         barriers = new BarrierRounds(
                 self,
                 settings,

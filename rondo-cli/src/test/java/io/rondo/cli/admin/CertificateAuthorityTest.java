@@ -58,6 +58,21 @@ class CertificateAuthorityTest {
         assertThat(serverHandler.handshakeFuture().isSuccess()).isEqualTo(isAccepted);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"%2$s%1$s", "%1$s%1$s", "# comment\n%1$s\n# comment\n"})
+    void authorityFileMayHoldOtherText(String template, @TempDir Path directory) throws Exception {
+        Path node = directory.resolve("node");
+        CertificateAuthority.open(directory.resolve("authority"))
+                .issue(node, "node", Set.of("127.0.0.1"), Duration.ofDays(1));
+        Path file = node.resolve(TlsContexts.AUTHORITY_FILE);
+        Files.writeString(
+                file,
+                template.formatted(
+                        Files.readString(file).strip(), Files.readString(node.resolve(TlsContexts.KEY_FILE))));
+
+        assertThat(TlsContexts.loadClientContext(node)).isNotNull();
+    }
+
     private static TlsContexts loadExpiredContexts(Path authority, String name, int lagDays) throws Exception {
         Path directory = authority.resolveSibling(name);
         CertificateAuthority.open(authority).issue(directory, name, Set.of("127.0.0.1"), Duration.ofDays(-1));

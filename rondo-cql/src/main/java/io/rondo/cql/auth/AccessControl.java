@@ -92,9 +92,7 @@ public final class AccessControl {
 
     /** Fails unless {@code identity} holds {@code required} under the cluster's current roles. */
     public CompletableFuture<?> authorize(Identity identity, List<Grant> required) {
-        return roles.refresh()
-                .exceptionally(_ -> roles.getSnapshot())
-                .thenRun(() -> getCurrent(identity).checkHolds(required));
+        return roles.refresh().thenRun(() -> getCurrent(identity).checkHolds(required));
     }
 
     public CompletableFuture<Result> execute(

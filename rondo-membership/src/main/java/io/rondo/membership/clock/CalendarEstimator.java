@@ -61,6 +61,7 @@ final class CalendarEstimator {
                             || (coversAllZones && !mayPeerUndoJump())
                             || !isFromPeers
                             || isCalendarOfPeer(clock.getCalendarOriginMicros(), false));
+            clock.setMedianWallOrigin(Samples.selectMedian(zones, Long.MIN_VALUE));
             clock.setCalendarEstablished(isEstablished);
             formerCalendars.saveIfChanged();
             checkWallClock();

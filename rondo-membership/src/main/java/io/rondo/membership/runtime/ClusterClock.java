@@ -21,6 +21,7 @@ public final class ClusterClock implements Clock {
     private final SystemClock system;
     private volatile long originMicros;
     private volatile long calendarOriginMicros;
+    private volatile long medianWallOriginMicros;
     private volatile long checkedWallOriginMicros;
     private volatile long limitMicros;
     private volatile @Nullable PeerTime fallbackTime;
@@ -142,13 +143,20 @@ public final class ClusterClock implements Clock {
     }
 
     /**
-     * The date for a certificate that the wall clock refuses. It precedes the wall clock only if the zones have established calendar time,
-     * and this node has kept count since. Cluster time alone may lag, and would then admit an expired certificate.
+     * The date for a certificate that the wall clock refuses. It precedes the wall clock only if calendar time and half of the zones' wall
+     * clocks do, and this node has kept count since. Cluster time may lag, and one wrong zone can then hold calendar time back.
      */
     public long getCertificateMicros() {
-        return isCalendarEstablished && isSettled
-                ? getCalendarMicros()
-                : Math.max(system.getWallMicros(), getOwnMicros());
+        long wallMicros = system.getWallMicros();
+        long medianMicros = system.getMonotonicMicros() + medianWallOriginMicros;
+        long dateMicros = isCalendarEstablished && isSettled
+                ? Math.max(getCalendarMicros(), Math.min(wallMicros, medianMicros))
+                : wallMicros;
+        return Math.max(dateMicros, getOwnMicros());
+    }
+
+    public void setMedianWallOrigin(long micros) {
+        medianWallOriginMicros = micros;
     }
 
     public void setCalendarEstablished(boolean isEstablished) {

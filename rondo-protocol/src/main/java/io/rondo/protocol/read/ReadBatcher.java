@@ -7,6 +7,7 @@ import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.api.ReadResult;
 import io.rondo.protocol.host.Event;
 import io.rondo.protocol.host.Observer;
+import io.rondo.protocol.replica.RowDamage;
 import io.rondo.protocol.row.Span;
 import io.rondo.protocol.runtime.Scheduler;
 import io.rondo.protocol.state.ReplicaState;
@@ -39,6 +40,7 @@ public final class ReadBatcher {
     private final Observer observer;
     private final ReplicaState state;
     private final Reader reader;
+    private final RowDamage rowDamage;
     private final Long2ObjectLinkedOpenHashMap<Request> lastRequests = new Long2ObjectLinkedOpenHashMap<>();
     private final Runnable startTask = this::startBatches;
 
@@ -46,7 +48,13 @@ public final class ReadBatcher {
     private int batchedCount;
 
     public ReadBatcher(
-            AdmissionController admission, Scheduler scheduler, Observer observer, ReplicaState state, Reader reader) {
+            AdmissionController admission,
+            Scheduler scheduler,
+            Observer observer,
+            ReplicaState state,
+            Reader reader,
+            RowDamage rowDamage) {
+        this.rowDamage = rowDamage;
         this.admission = admission;
         this.scheduler = scheduler;
         this.observer = observer;
@@ -57,7 +65,10 @@ public final class ReadBatcher {
     public void read(List<Span> spans, Callback<ReadResult> callback) {
         long token = spans.getFirst().getFirstToken();
         // A forwarded read is not merged, because its result has to fit one message.
-        if (spans.size() > 1 || spans.getFirst().getLastToken() != token || state.findRangeOfToken(token) == null) {
+        if (spans.size() > 1
+                || spans.getFirst().getLastToken() != token
+                || state.findRangeOfToken(token) == null
+                || rowDamage.isAnyDamaged(spans)) {
 
             reader.read(spans, callback);
             return;
@@ -129,10 +140,19 @@ public final class ReadBatcher {
             }
         }
 
+        /** If the batch has found damage, the reads of intact rows start again. */
         @Override
         public void onFailure(Failure failure) {
             batchedCount -= callbacks.size();
-            callbacks.forEach(callback -> callback.onFailure(failure));
+            boolean hasDamage = rowDamage.isAnyDamaged(distinctSpans);
+            for (int index = 0; index < callbacks.size(); index++) {
+                List<Span> spans = List.of(distinctSpans.get(spanIndexes[index]));
+                if (hasDamage && !rowDamage.isAnyDamaged(spans)) {
+                    reader.read(spans, callbacks.get(index));
+                } else {
+                    callbacks.get(index).onFailure(failure);
+                }
+            }
         }
 
         private int addSpan(Span span) {

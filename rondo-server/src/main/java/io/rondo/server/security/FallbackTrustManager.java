@@ -2,6 +2,7 @@ package io.rondo.server.security;
 
 import java.io.ByteArrayInputStream;
 import java.net.Socket;
+import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
@@ -9,9 +10,12 @@ import java.security.cert.PKIXBuilderParameters;
 import java.security.cert.TrustAnchor;
 import java.security.cert.X509Certificate;
 import java.time.InstantSource;
+import java.util.Base64;
 import java.util.Date;
+import java.util.HashSet;
 import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import javax.net.ssl.CertPathTrustManagerParameters;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.TrustManagerFactory;
@@ -19,6 +23,9 @@ import javax.net.ssl.X509ExtendedTrustManager;
 
 /** Accepts a certificate that passes all of the JDK's checks, either by the wall clock or by a fallback clock. */
 final class FallbackTrustManager extends X509ExtendedTrustManager {
+    private static final Pattern CERTIFICATE_PATTERN =
+            Pattern.compile("BEGIN\\s[^-\\r\\n]*CERTIFICATE[^-\\r\\n]*-+([^-]+)-+END");
+
     @FunctionalInterface
     private interface Check {
         void run(X509ExtendedTrustManager manager) throws CertificateException;
@@ -28,12 +35,7 @@ final class FallbackTrustManager extends X509ExtendedTrustManager {
     private final X509ExtendedTrustManager fallback;
 
     FallbackTrustManager(byte[] authorityPem, InstantSource fallbackClock) throws GeneralSecurityException {
-        Set<TrustAnchor> anchors =
-                CertificateFactory.getInstance("X.509")
-                        .generateCertificates(new ByteArrayInputStream(authorityPem))
-                        .stream()
-                        .map(certificate -> new TrustAnchor((X509Certificate) certificate, null))
-                        .collect(Collectors.toSet());
+        Set<TrustAnchor> anchors = parseAnchors(authorityPem);
         primary = createManager(anchors, InstantSource.system());
         fallback = createManager(anchors, fallbackClock);
     }
@@ -87,6 +89,22 @@ final class FallbackTrustManager extends X509ExtendedTrustManager {
                 throw failure;
             }
         }
+    }
+
+    /** The JDK's own parser refuses other blocks, and some layouts that earlier releases accepted. */
+    private static Set<TrustAnchor> parseAnchors(byte[] pem) throws CertificateException {
+        CertificateFactory factory = CertificateFactory.getInstance("X.509");
+        Set<TrustAnchor> anchors = new HashSet<>();
+        Matcher matcher = CERTIFICATE_PATTERN.matcher(new String(pem, StandardCharsets.US_ASCII));
+        while (matcher.find()) {
+            byte[] encoded = Base64.getMimeDecoder().decode(matcher.group(1));
+            anchors.add(new TrustAnchor(
+                    (X509Certificate) factory.generateCertificate(new ByteArrayInputStream(encoded)), null));
+        }
+        if (anchors.isEmpty()) {
+            throw new CertificateException(TlsContexts.AUTHORITY_FILE + " has no certificate in PEM format");
+        }
+        return anchors;
     }
 
     private static X509ExtendedTrustManager createManager(Set<TrustAnchor> anchors, InstantSource clock)

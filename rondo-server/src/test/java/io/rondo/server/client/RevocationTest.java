@@ -40,6 +40,17 @@ class RevocationTest extends LoginTestBase {
     }
 
     @Test
+    void nodeThatCannotLearnOfAGrantIsUnavailable() throws IOException {
+        RawClient user = createRole("app");
+        assertError(user.query("SELECT * FROM ks.t"), ErrorCode.UNAUTHORIZED, "no SELECT");
+        cluster.nodes.getLast().rolesRegister.isAvailable = false;
+
+        runStatement(admin, "GRANT SELECT ON ks.t TO app");
+
+        assertError(user.query("SELECT * FROM ks.t"), ErrorCode.UNAVAILABLE, "");
+    }
+
+    @Test
     void oldPasswordIsRefusedByANodeThatMissedTheChange() throws IOException {
         createRole("app");
 

@@ -13,10 +13,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.buffer.ByteBuf;
 import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.host.Event;
+import io.rondo.protocol.message.DelegatedRead;
 import io.rondo.protocol.message.ForwardedRead;
 import io.rondo.protocol.message.ForwardedResult;
 import io.rondo.protocol.message.Message;
 import io.rondo.protocol.message.MessageCodec;
+import io.rondo.protocol.message.Probe;
 import io.rondo.protocol.message.RepairReply;
 import io.rondo.protocol.message.RepairRequest;
 import io.rondo.protocol.ring.NodeSet;
@@ -168,6 +170,24 @@ class DamageScenarioTest {
                 scenario.submit(coordinatorId, new Statement(Statement.Kind.DELETE_INTERVAL, TOKEN_A, 2, 1)));
         scenario.awaitSuccess(scenario.submit(coordinatorId, new Statement(Statement.Kind.APPEND, TOKEN_A, 2, 0)));
         scenario.finish();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void readOfALostRowFailsNoConcurrentReadOfItsPartition(boolean isFoundByTheRead) {
+        Interception probes = scenario.block(ofType(Probe.class, DelegatedRead.class));
+        if (!isFoundByTheRead) {
+            damageRowEverywhere(2);
+        }
+        List<Operation> reads = IntStream.range(0, 40)
+                .mapToObj(index -> scenario.readRow(1, TOKEN_A, index % 2 == 0 ? 1 : 2))
+                .toList();
+        scenario.runFor(5 * MILLISECOND);
+        assertThat(scenario.getEventCount(Event.READ_MERGED)).isPositive();
+        damageRowEverywhere(2);
+        probes.release();
+
+        IntStream.range(0, 20).forEach(index -> scenario.awaitSuccess(reads.get(2 * index)));
     }
 
     @Test

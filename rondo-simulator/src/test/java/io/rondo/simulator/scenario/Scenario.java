@@ -15,6 +15,7 @@ import io.rondo.protocol.ring.NodeSet;
 import io.rondo.protocol.ring.Placement;
 import io.rondo.protocol.ring.Ranges;
 import io.rondo.protocol.ring.Topology;
+import io.rondo.protocol.row.Span;
 import io.rondo.simulator.check.ProtocolChecker;
 import io.rondo.simulator.cluster.Cluster;
 import io.rondo.simulator.cluster.EngineLoop;
@@ -111,6 +112,10 @@ final class Scenario {
 
     Operation read(int nodeId, long token) {
         return send(nodeId, history.startRead(List.of(TestRows.getTokenSpan(token))));
+    }
+
+    Operation readRow(int nodeId, long token, int rowIndex) {
+        return send(nodeId, history.startRead(List.of(Span.ofKey(TestRows.getKey(token, rowIndex)))));
     }
 
     Operation.Answer awaitAnswer(Operation operation) {

@@ -44,7 +44,7 @@ final class GuardedDatabase implements AutoCloseable {
 
     @FunctionalInterface
     interface Operation<T extends @Nullable Object> {
-        T execute(RocksDB database) throws RocksDBException;
+        T execute(RocksDB database) throws RocksDBException, IOException;
     }
 
     @FunctionalInterface
@@ -110,9 +110,7 @@ final class GuardedDatabase implements AutoCloseable {
                 openDatabase();
             }
             recoveredFileNumber = directory.pinFileNumber(findHighestFileNumber(getDatabase()));
-            metadata =
-                    StoreMetadata.readFrom(getDatabase(), metadata.watermarks().size());
-            losses.set(metadata);
+            loadMetadata();
         } catch (RocksDBException e) {
             if (!hasCode(e, Status.Code.Corruption) && (database == null || findIncompleteFile() == null)) {
                 throw translateException(e);
@@ -123,6 +121,36 @@ final class GuardedDatabase implements AutoCloseable {
             removeDamage(file);
         }
         isRecovering = false;
+    }
+
+    /** The metadata shares its block with rows, whose damage must not cost all others. */
+    private void loadMetadata() throws IOException, RocksDBException {
+        int loopCount = metadata.watermarks().size();
+        MetadataCopy copy = MetadataCopy.readFrom(directory.getPath(), loopCount);
+        try {
+            metadata = StoreMetadata.readFrom(getDatabase()::get, loopCount);
+        } catch (RocksDBException e) {
+            if (!hasCode(e, Status.Code.Corruption)
+                    || copy == null
+                    || copy.fileNumber() > findHighestFileNumber(getDatabase())) {
+                throw e;
+            }
+            // The removal of a block stores the metadata again.
+            metadata = copy.metadata();
+            losses.set(metadata);
+            removeCause(e);
+            metadata = StoreMetadata.readFrom(getDatabase()::get, loopCount);
+        }
+        losses.set(metadata);
+        if (copy == null || !copy.metadata().equals(metadata)) {
+            publishMetadata(metadata);
+        }
+    }
+
+    /** Call once the database has {@code newMetadata} durably. */
+    private void publishMetadata(StoreMetadata newMetadata) throws IOException, RocksDBException {
+        new MetadataCopy(newMetadata, findHighestFileNumber(getDatabase())).writeTo(directory.getPath());
+        metadata = newMetadata;
     }
 
     /** Precedes a new generation at a start. It may equal that of a lost store, so the file number must show that every import is lost. */
@@ -270,7 +298,7 @@ final class GuardedDatabase implements AutoCloseable {
                 return false;
             }
             update.apply(openDatabase);
-            metadata = newMetadata;
+            publishMetadata(newMetadata);
             return true;
         });
         damageFilters.removeRepaired(metadata.damage());
@@ -382,6 +410,13 @@ final class GuardedDatabase implements AutoCloseable {
             if (!metadata.damage().intersects(block.start(), block.end())) {
                 damageFilters.addFilter(block);
             }
+            // The block may hold the row that invalidates a stored index, so no index may outlive it.
+            byte[] indexStart = StoreMetadata.createIndexPrefix(0);
+            if (Keys.ORDER.compare(block.end(), indexStart) > 0) {
+                byte[] indexEnd =
+                        StoreMetadata.createIndexPrefix(metadata.watermarks().size());
+                getDatabase().deleteRange(options.getWriteOptions(), indexStart, indexEnd);
+            }
             recordLoss(current -> current.withDamage(block.start(), block.end()));
             block.erase(options.getOptions());
         });
@@ -428,7 +463,7 @@ final class GuardedDatabase implements AutoCloseable {
         });
     }
 
-    private void recordLoss(UnaryOperator<StoreMetadata> addLoss) throws RocksDBException {
+    private void recordLoss(UnaryOperator<StoreMetadata> addLoss) throws IOException, RocksDBException {
         StoreMetadata newMetadata = addLoss.apply(metadata);
         losses.updateAndGet(addLoss);
         try (WriteBatch batch = new WriteBatch()) {
@@ -439,7 +474,7 @@ final class GuardedDatabase implements AutoCloseable {
         }
         flushMemtable(getDatabase());
         tables.refresh(getDatabase());
-        metadata = newMetadata;
+        publishMetadata(newMetadata);
         removalCount.incrementAndGet();
     }
 

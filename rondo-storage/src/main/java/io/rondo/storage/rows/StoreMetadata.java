@@ -14,7 +14,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
-import org.rocksdb.RocksDB;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 
 /**
@@ -37,21 +37,26 @@ record StoreMetadata(long generation, KeyIntervals damage, List<Watermark> water
     /** The only part that never changes. */
     static final Row VERSION_ROW = new Row(createKey(FORMAT_VERSION_INDEX), FORMAT_VERSION);
 
+    @FunctionalInterface
+    interface Source {
+        byte @Nullable [] getValue(byte[] key) throws RocksDBException;
+    }
+
     static StoreMetadata createEmpty(int loopCount) {
         return new StoreMetadata(0, KeyIntervals.EMPTY, Collections.nCopies(loopCount, Watermark.decode(null)));
     }
 
-    static StoreMetadata readFrom(RocksDB database, int loopCount) throws RocksDBException, IOException {
-        byte[] version = database.get(createKey(FORMAT_VERSION_INDEX));
+    static StoreMetadata readFrom(Source source, int loopCount) throws RocksDBException, IOException {
+        byte[] version = source.getValue(createKey(FORMAT_VERSION_INDEX));
         if (version != null && !Arrays.equals(version, FORMAT_VERSION)) {
             throw new IOException("the row store has format version %s; supported version: %s"
                     .formatted(Arrays.toString(version), Arrays.toString(FORMAT_VERSION)));
         }
         List<Watermark> watermarks = new ArrayList<>();
         for (int loopIndex = 0; loopIndex < loopCount; loopIndex++) {
-            watermarks.add(Watermark.decode(database.get(createKey(loopIndex))));
+            watermarks.add(Watermark.decode(source.getValue(createKey(loopIndex))));
         }
-        byte[] damageBytes = database.get(createKey(DAMAGE_INDEX));
+        byte[] damageBytes = source.getValue(createKey(DAMAGE_INDEX));
         if (damageBytes == null) {
             return new StoreMetadata(0, KeyIntervals.EMPTY, watermarks);
         }

@@ -9,8 +9,10 @@ import io.rondo.protocol.row.Row;
 import io.rondo.protocol.row.Span;
 import io.rondo.protocol.row.Write;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -93,6 +95,28 @@ class GroupIndexTest {
         fixture.flushWrites();
         crashAndReplay();
         assertThat(scanRows(SPARSE_GROUP, 1000)).hasSize(3);
+    }
+
+    @Test
+    void damagedInvalidationHidesNoImportedRow() throws IOException {
+        writeDenseAndSparseRows();
+        importRow(createRow(9, SPARSE_GROUP, 0));
+        fixture.close();
+        Path invalidationFile;
+        try (Stream<Path> files = Files.list(directory)) {
+            // The newest file holds the imported row.
+            invalidationFile = files.filter(file -> file.toString().endsWith(".sst"))
+                    .sorted(Comparator.reverseOrder())
+                    .toList()
+                    .get(1);
+        }
+        byte[] bytes = Files.readAllBytes(invalidationFile);
+        bytes[10] ^= 1;
+        Files.write(invalidationFile, bytes);
+
+        fixture.reopen();
+
+        assertThat(scanRows(SPARSE_GROUP, 1000)).hasSizeGreaterThanOrEqualTo(4);
     }
 
     @Test

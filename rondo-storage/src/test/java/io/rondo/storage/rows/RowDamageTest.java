@@ -87,6 +87,45 @@ class RowDamageTest {
     }
 
     @Test
+    void damagedBlockOfTheMetadataCostsItsOwnKeysAndForgetsNoDamage() throws IOException {
+        writeRows(1);
+        damageSparseBlock();
+        List<Long> earlierTokens = listDamagedTokens();
+        damageMetadataBlock();
+        long writeCount = fixture.store.getFlushedWriteCount();
+
+        fixture.crash();
+        fixture.store.requireFlushedWriteCount(writeCount);
+
+        List<Long> expectedTokens = Stream.concat(earlierTokens.stream(), Stream.of(TOKEN_COUNT - 1L))
+                .toList();
+        assertThat(listDamagedTokens()).isEqualTo(expectedTokens);
+        fixture.crash();
+        assertThat(listDamagedTokens()).isEqualTo(expectedTokens);
+        assertCopyRepairsAllDamage();
+    }
+
+    @Test
+    void damagedCopyOfTheMetadataIsNotUsed() throws IOException {
+        writeRows(1);
+        damageMetadataBlock();
+        flipBit(directory.resolve("METADATA"), 20);
+
+        fixture.crash();
+
+        assertThat(listDamagedTokens()).hasSize(TOKEN_COUNT);
+        assertCopyRepairsAllDamage();
+    }
+
+    /** Flushes the row of the last token, and damages the block that it shares with the metadata. */
+    private void damageMetadataBlock() throws IOException {
+        List<Path> olderFiles = listTableFiles();
+        write(List.of(createPut(TOKEN_COUNT - 1)));
+        fixture.flushWrites();
+        flipBit(findLargestFile(olderFiles), 100);
+    }
+
+    @Test
     void damagedBlockRevealsNeitherOlderNorDeletedRows() throws IOException {
         writeRows(1);
         List<Path> olderFiles = listTableFiles();
