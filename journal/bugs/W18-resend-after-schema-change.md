@@ -9,12 +9,14 @@
     If the role holds those grants, a command that can only repeat an outcome looks it up. That command carries the schema version, so a revocation fences it.
   - A node that lacks such a prepared statement accepts the `PREPARE` that follows its `UNPREPARED`. Each execution is planned again, so it can only end in a lookup.
 - **Limits.** An outcome from before the upgrade never recorded its definitions or time, so the resend's plan formats it. Release 0.4.0 has no command for a lookup. The lookup tries about 64 definitions, and none that was evicted.
-  A statement that is valid on a recreated table with another partition key has another token, and is a new request. A lookup before it was not built: the history has no times, so every write with an ID on such a table would take a second commit for good.
+  A statement that is valid on a table that was recreated with another partition key has another token. The schema records the time of the last such change, and a request whose ID is at most a day later
+  first looks up its former tokens (`FormerKeyLookup`). No later ID was accepted before the change. The time is not recorded until every node runs 0.6.0, so a resend after an earlier change still runs as a new request.
+  For that day, such writes take a second commit, which needs the former token's range. Adding that token to the write itself was rejected: writes that shared the old key would conflict.
   If a column has another type and the node lacks the prepared statement, the Java and Python drivers stop at "ID mismatch".
 - **Found later** by a tester (a model). gocql got the rows in the columns of a reconstructed table, not of its preparation, and the reconstruction never removed a new key column. Both are fixed.
   After one column was added and another dropped, gocql's resend of `SELECT *` got `WriteTimeout`, because that was taken for a possible rename. Only a primary key column can be renamed, so the added column is now null.
   A renamed key column is matched by its index, and a column that was added again by its name, since its type reads the old values.
 - **Open.** That resend still gets `WriteTimeout` if the table was recreated with an incompatible type or other key columns. gocql decodes by its new preparation, in which the old value has no column, and null would be a wrong answer.
-- **Tests.** `FirstAnswerTest`, whose case of another partition key is expected to fail; `AccessControlTest.resendAfterADroppedColumnNeedsTheGrantsOfItsFirstAttempt`.
+- **Tests.** `FirstAnswerTest`, whose case of a table that was recreated during the upgrade is expected to fail; `AccessControlTest.resendAfterADroppedColumnNeedsTheGrantsOfItsFirstAttempt`.
 - **Cost.** With an ID, a conditional write on one table and a transaction with `SELECT` carry their table definitions: about 40 bytes, and 9 plus the name for each column. An outcome stores them only if it has rows.
   An invalid write with an ID takes a commit, and gets `Unavailable` if its first partition has no majority.

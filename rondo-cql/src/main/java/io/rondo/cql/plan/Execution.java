@@ -2,6 +2,7 @@ package io.rondo.cql.plan;
 
 import io.rondo.cql.CqlException;
 import io.rondo.cql.horizon.InheritedHorizon;
+import io.rondo.cql.schema.Schema;
 import io.rondo.cql.type.ColumnSpec;
 import io.rondo.protocol.api.Command;
 import io.rondo.protocol.api.Database;
@@ -69,6 +70,11 @@ public interface Execution {
     /** That of the schema from which the plan was made, or of a later one. */
     default InheritedHorizon getInheritedHorizon() {
         return InheritedHorizon.NONE;
+    }
+
+    /** The newest schema that the node knows. */
+    default Schema getSchema() {
+        return Schema.EMPTY;
     }
 
     /** Runs {@code fetch} once this execution may hold {@code byteCount} bytes of stored rows, or fails it as overloaded. */

@@ -489,7 +489,12 @@ final class Request extends BoundedExecution {
 
     @Override
     public InheritedHorizon getInheritedHorizon() {
-        return environment.schema().getSnapshot().value().inheritedHorizon();
+        return getSchema().inheritedHorizon();
+    }
+
+    @Override
+    public Schema getSchema() {
+        return environment.schema().getSnapshot().value();
     }
 
     @Override

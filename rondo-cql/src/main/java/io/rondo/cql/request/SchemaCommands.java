@@ -50,7 +50,9 @@ final class SchemaCommands {
             Schema changed = editor.apply(statement);
             warnings.clear();
             warnings.addAll(editor.getWarnings());
-            return environment.cluster().supportsRelease06() ? changed : changed.withIdsOfRelease05(current);
+            return environment.cluster().supportsRelease06()
+                    ? changed.withKeyChangeAfter(current, environment.clock().getLatestMicros() / 1000)
+                    : changed.withIdsOfRelease05(current);
         });
         request.continueAfter(update, change -> {
             List<SchemaChangeEvent> events = SchemaDiff.compute(change.before(), change.after());

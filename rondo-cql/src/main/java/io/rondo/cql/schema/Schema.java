@@ -6,6 +6,7 @@ import io.rondo.cql.type.UserType;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param fenceVersion the register version of the last change that altered, truncated or dropped a table. A plan from
  *     an earlier version may name retired IDs, and must not run.
  * @param isRestoring whether a restore has yet to write some of the rows
+ * @param keyChangeMillis when a table was last recreated with another partition key, or 0. Set only once every node runs release 0.6.0.
  */
 public record Schema(
         Map<String, Keyspace> keyspaces,
@@ -28,9 +30,10 @@ public record Schema(
         SchemaHistory history,
         long fenceVersion,
         InheritedHorizon inheritedHorizon,
-        boolean isRestoring) {
+        boolean isRestoring,
+        long keyChangeMillis) {
     public static final Schema EMPTY =
-            new Schema(Map.of(), 1, SchemaHistory.EMPTY, 0, InheritedHorizon.UNBOUNDED, false);
+            new Schema(Map.of(), 1, SchemaHistory.EMPTY, 0, InheritedHorizon.UNBOUNDED, false, 0);
 
     public Schema {
         keyspaces = Collections.unmodifiableMap(new TreeMap<>(keyspaces));
@@ -50,7 +53,7 @@ public record Schema(
         tablesByKeyspace.forEach((name, keyspaceTables) ->
                 keyspaces.put(name, new Keyspace(name, typesByKeyspace.getOrDefault(name, Map.of()), keyspaceTables)));
         return new Schema(
-                keyspaces, EMPTY.nextTableId, EMPTY.history, EMPTY.fenceVersion, EMPTY.inheritedHorizon, false);
+                keyspaces, EMPTY.nextTableId, EMPTY.history, EMPTY.fenceVersion, EMPTY.inheritedHorizon, false, 0);
     }
 
     public Stream<Table> getTables() {
@@ -82,16 +85,17 @@ public record Schema(
         }
         InheritedHorizon bounded =
                 equals(EMPTY) ? InheritedHorizon.NONE : new InheritedHorizon(Horizon.EMPTY, nowMicros / 1000);
-        return new Schema(keyspaces, nextTableId, history, fenceVersion, bounded, isRestoring);
+        return new Schema(keyspaces, nextTableId, history, fenceVersion, bounded, isRestoring, keyChangeMillis);
     }
 
     /** This schema for a new cluster, whose register versions start again, so it has no fence. */
     public Schema toRestored(InheritedHorizon restoredHorizon, boolean lacksRows) {
-        return new Schema(keyspaces, nextTableId, history, EMPTY.fenceVersion, restoredHorizon, lacksRows);
+        return new Schema(
+                keyspaces, nextTableId, history, EMPTY.fenceVersion, restoredHorizon, lacksRows, keyChangeMillis);
     }
 
     public Schema withFence(long version) {
-        return new Schema(keyspaces, nextTableId, history, version, inheritedHorizon, isRestoring);
+        return new Schema(keyspaces, nextTableId, history, version, inheritedHorizon, isRestoring, keyChangeMillis);
     }
 
     /** This schema, with the statement IDs that release 0.5.0 computes for the changes since {@code previous}. */
@@ -102,11 +106,32 @@ public record Schema(
                 history.withCompatibleChangesOf(previous.history),
                 fenceVersion,
                 inheritedHorizon,
-                isRestoring);
+                isRestoring,
+                keyChangeMillis);
+    }
+
+    /** Records {@code nowMillis} if a table that {@code previous} lacks once had another partition key. */
+    public Schema withKeyChangeAfter(Schema previous, long nowMillis) {
+        Set<List<String>> previousNames = previous.getTables()
+                .map(table -> List.of(table.keyspace(), table.name()))
+                .collect(Collectors.toSet());
+        boolean hasKeyChange = getTables()
+                .anyMatch(table -> !previousNames.contains(List.of(table.keyspace(), table.name()))
+                        && history.hadOtherPartitionKey(table));
+        return hasKeyChange
+                ? new Schema(
+                        keyspaces,
+                        nextTableId,
+                        history,
+                        fenceVersion,
+                        inheritedHorizon,
+                        isRestoring,
+                        Math.max(keyChangeMillis, nowMillis))
+                : this;
     }
 
     public Schema withRestoreFinished() {
-        return new Schema(keyspaces, nextTableId, history, fenceVersion, inheritedHorizon, false);
+        return new Schema(keyspaces, nextTableId, history, fenceVersion, inheritedHorizon, false, keyChangeMillis);
     }
 
     public Schema withKeyspace(Keyspace keyspace) {
@@ -131,6 +156,7 @@ public record Schema(
                 newHistory,
                 fenceVersion,
                 inheritedHorizon,
-                isRestoring);
+                isRestoring,
+                keyChangeMillis);
     }
 }

@@ -64,12 +64,16 @@ public final class SchemaCodec implements StoredValue.Codec<Schema> {
                 .writeVarint(schema.nextTableId());
         writeHistory(schema.history(), writer);
         InheritedHorizon horizon = schema.inheritedHorizon();
-        if (!horizon.equals(InheritedHorizon.UNBOUNDED)) {
+        boolean hasKeyChange = schema.keyChangeMillis() != 0;
+        if (!horizon.equals(InheritedHorizon.UNBOUNDED) || hasKeyChange) {
             writer.writeBytes(horizon.restored().encode())
                     .writeLong(horizon.unrecordedMillis())
                     .writeBoolean(schema.isRestoring());
-            if (!horizon.losses().isEmpty()) {
+            if (!horizon.losses().isEmpty() || hasKeyChange) {
                 writer.writeList(horizon.losses(), (target, each) -> each.write(target));
+            }
+            if (hasKeyChange) {
+                writer.writeLong(schema.keyChangeMillis());
             }
         }
     }
@@ -85,7 +89,15 @@ public final class SchemaCodec implements StoredValue.Codec<Schema> {
                 : new InheritedHorizon(Horizon.decode(reader.readBytes()), reader.readLong());
         boolean isRestoring = reader.getRemaining() > 0 && reader.readBoolean();
         List<InheritedLoss> losses = reader.getRemaining() == 0 ? List.of() : reader.readList(InheritedLoss::read);
-        return new Schema(keyspaces, nextTableId, history, fenceVersion, horizon.withLosses(losses), isRestoring);
+        long keyChangeMillis = reader.getRemaining() == 0 ? 0 : reader.readLong();
+        return new Schema(
+                keyspaces,
+                nextTableId,
+                history,
+                fenceVersion,
+                horizon.withLosses(losses),
+                isRestoring,
+                keyChangeMillis);
     }
 
     /** A former column is larger than a live one, so a DROP can grow the schema. */

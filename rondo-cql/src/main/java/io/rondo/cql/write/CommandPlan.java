@@ -2,7 +2,6 @@ package io.rondo.cql.write;
 
 import io.rondo.cql.CqlException;
 import io.rondo.cql.command.CommandResult;
-import io.rondo.cql.command.Fingerprint;
 import io.rondo.cql.command.OutcomeLookup;
 import io.rondo.cql.command.RequestId;
 import io.rondo.cql.command.ResultCallback;
@@ -32,6 +31,7 @@ public abstract sealed class CommandPlan implements Plan permits WritePlan, Tran
     public record LookupKey(long token, @Nullable ByteBuffer digest) {}
 
     private volatile byte @Nullable [] encodedDefinitions;
+    private volatile @Nullable List<CommandPlan> formerPlans;
 
     abstract Submitter getSubmitter();
 
@@ -58,7 +58,7 @@ public abstract sealed class CommandPlan implements Plan permits WritePlan, Tran
         byte[] context = requestId != null && returnsRows() && execution.supportsRelease06()
                 ? new ResultContext(getEncodedDefinitions(), volatileValues.getValues()).encode()
                 : null;
-        getSubmitter()
+        Runnable submission = () -> getSubmitter()
                 .submit(
                         execution,
                         requestId,
@@ -68,6 +68,11 @@ public abstract sealed class CommandPlan implements Plan permits WritePlan, Tran
                         result -> result.context() == null || Arrays.equals(result.context(), context)
                                 ? bound.formatter().apply(result)
                                 : formatFirstAnswer(execution, result));
+        if (requestId != null && FormerKeyLookup.mayPrecedeKeyChange(requestId, execution.getSchema())) {
+            new FormerKeyLookup(execution, submission).start(getFormerPlans(execution.getSchema()), bound.tokens());
+        } else {
+            submission.run();
+        }
     }
 
     /**
@@ -81,20 +86,24 @@ public abstract sealed class CommandPlan implements Plan permits WritePlan, Tran
         if (requestId == null) {
             return false;
         }
-        long[] tokens = getSubmitter().bindTokens(execution, error -> {
-            throw error;
-        });
-        Fingerprint fingerprint = getSubmitter().createFingerprint(execution);
-        byte[] digest = fingerprint.digest();
-        if (tokens.length == 0
-                || !triedKeys.add(new LookupKey(tokens[0], digest == null ? null : ByteBuffer.wrap(digest)))) {
+        LookupKey key = bindLookupKey(execution);
+        if (key == null || !triedKeys.add(key)) {
             return false;
         }
         ResultCallback callback = new ResultCallback(
                 execution, CqlException::ofWriteFailure, result -> formatFirstAnswer(execution, result));
         new OutcomeLookup(requestId, callback, onAbsent)
-                .submit(execution, tokens[0], fingerprint, findBindError(execution));
+                .submit(execution, key.token(), getSubmitter().createFingerprint(execution), findBindError(execution));
         return true;
+    }
+
+    /** Null if the request names no partition. Throws if its partition keys are invalid. */
+    final @Nullable LookupKey bindLookupKey(Execution execution) {
+        long[] tokens = getSubmitter().bindTokens(execution, error -> {
+            throw error;
+        });
+        byte[] digest = getSubmitter().createFingerprint(execution).digest();
+        return tokens.length == 0 ? null : new LookupKey(tokens[0], digest == null ? null : ByteBuffer.wrap(digest));
     }
 
     /** After a reported error, a term has a placeholder value, which a later check may refuse. The reported error then stands. */
@@ -151,6 +160,15 @@ public abstract sealed class CommandPlan implements Plan permits WritePlan, Tran
                 .filter(Column::isPrimaryKey)
                 .map(Column::name)
                 .collect(Collectors.toSet());
+    }
+
+    private List<CommandPlan> getFormerPlans(Schema schema) {
+        List<CommandPlan> plans = formerPlans;
+        if (plans == null) {
+            plans = FormerKeyLookup.planUnderFormerKeys(getSource(), schema);
+            formerPlans = plans;
+        }
+        return plans;
     }
 
     private byte[] getEncodedDefinitions() {

@@ -175,9 +175,32 @@ class FirstAnswerTest {
         }
     }
 
-    @Test
-    void resendToATableWithAnotherPartitionKeyGetsTheFirstAnswer() throws IOException {
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "k bigint, c int, v int, PRIMARY KEY (k, c)",
+                "k int, c int, v int, PRIMARY KEY ((k, c))",
+                "k int, c int, v int, PRIMARY KEY (c, k)"
+            })
+    void resendToATableWithAnotherPartitionKeyGetsTheFirstAnswer(String definition) throws IOException {
+        String insert = "INSERT INTO ks.w (k, c, v) VALUES (2, 3, 4) IF NOT EXISTS";
         UUID id = Uuids.timeBased();
+        Object answer = describeResult(client.query(insert, id));
+        runStatements("DROP TABLE ks.w; CREATE TABLE ks.w (" + definition + "); ALTER TABLE ks.t ADD note int");
+
+        try (RawClient other = RawClient.start(cluster.nodes.getLast().address)) {
+            assertThat(describeResult(other.query(insert, id))).isEqualTo(answer);
+            assertThat(((Rows) other.query("SELECT * FROM ks.w")).getData()).isEmpty();
+
+            assertThat(describeResult(other.query(insert, Uuids.timeBased()))).isEqualTo(answer);
+            assertThat(((Rows) other.query("SELECT * FROM ks.w")).getData()).hasSize(1);
+        }
+    }
+
+    @Test
+    void resendToATableThatWasRecreatedDuringTheUpgradeGetsTheFirstAnswer() throws IOException {
+        UUID id = Uuids.timeBased();
+        cluster.supportsRelease06 = false;
         Object answer = describeResult(client.query(REQUESTS.get(1), id));
         runStatements("DROP TABLE ks.w; CREATE TABLE ks.w (k bigint, c int, v int, PRIMARY KEY (k, c))");
 
