@@ -25,6 +25,7 @@ Before the limit on its commands' latency, one run of the sweep beside other hea
 It now runs the comparing snapshot, and stores only its deletions (`DeletionSchedule`). The first one marks the range incomplete, like an interrupted snapshot, so the later catch-up compares all rows.
 Erasing whole ranges would have given up a third copy even where nothing was deleted. On real nodes, with 1.4 GB of rows and one disk of 1.5 GB, the pressure ended 40 s after `DROP TABLE`, and the node caught up.
 The passes run for up to a fifth of the time, at the repair rate, and receive the missing rows only to discard them.
+A tester (a model) saw in the code that a range which no source serves kept its pass from ending. After two failed sessions it now waits for the next pass.
 
 **Open.** Under critical pressure, as when other files have filled the disk, there is no space for a deletion or a compaction (`DiskSpaceScenarioTest.deletionReachesTheOnlyCriticalReplica`). Updates that only shrink rows do not reach a suspended replica either.
 

@@ -37,6 +37,9 @@ public final class CatchUp {
     private static final int MAX_SESSIONS = 8;
     private static final int DELETION_PAUSE_IN_REQUEST_TIMEOUTS = 2;
 
+    /** After this many failed sessions, a range waits for the next pass, so that the deletions in other ranges continue. */
+    private static final int MAX_ATTEMPTS_PER_DELETION_PASS = 2;
+
     private record RateKey(int sourceNodeId, CopyPriority priority) {}
 
     private final Identity self;
@@ -166,6 +169,9 @@ public final class CatchUp {
         sessions.remove(session.getId());
         session.copy.nextAttemptMicros = scheduler.getNowMicros()
                 + retransmitter.getDelayMicros(session.getTimeoutMicros(), session.copy.attemptCount);
+        if (session.copy.isDeletionOnly && session.copy.attemptCount % MAX_ATTEMPTS_PER_DELETION_PASS == 0) {
+            deletionSchedule.markFinished(session.copy.range.getIndex());
+        }
     }
 
     void finishSession(CopySession session, CatchUpChunk lastChunk) {

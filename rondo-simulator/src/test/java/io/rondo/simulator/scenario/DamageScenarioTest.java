@@ -1,5 +1,6 @@
 package io.rondo.simulator.scenario;
 
+import io.rondo.protocol.row.Row;
 import static io.rondo.simulator.scenario.Packets.decisions;
 import static io.rondo.simulator.scenario.Packets.ofType;
 import static io.rondo.simulator.scenario.Packets.sentTo;
@@ -201,6 +202,26 @@ class DamageScenarioTest {
         Operation.Answer answer = scenario.awaitAnswer(scenario.append(1, TOKEN_A));
 
         KnownBug.expectFailure("X28", () -> assertThat(answer).isNotInstanceOf(Operation.Answer.Failed.class));
+    }
+
+    /** Only the coordinator has the outcome when the row is lost on all replicas, so no replica may execute the write without its input. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void writeThatWasExecutedBeforeALossIsNotDropped(boolean restartsReplicas) {
+        Interception outcomes = scenario.block(decisions().and(Packets.sentBy(4)));
+        Operation write = scenario.awaitSuccess(scenario.submit(4, new Statement(Statement.Kind.APPEND, TOKEN_A, 2, 0), new Statement(Statement.Kind.PUT, TOKEN_A, 3, 10)));
+        damageRowEverywhere(2);
+        if (restartsReplicas) {
+            IntStream.rangeClosed(1, 3).forEach(scenario::restart);
+        }
+        scenario.runFor(10 * SECOND);
+
+        outcomes.release();
+        scenario.runFor(SECOND);
+
+        Operation.Answer answer = scenario.awaitSuccess(scenario.readRow(1, TOKEN_A, 3)).getAnswer();
+        List<Row> rows = ((Operation.Answer.RowsRead) answer).result().pages().getFirst().rows();
+        assertThat(TestRows.findWriter(TOKEN_A, 3, rows)).isEqualTo(write.getId());
     }
 
     /** Each replica loses two random intervals of one partition. With an odd seed, node 3 is down until the others have finished. */

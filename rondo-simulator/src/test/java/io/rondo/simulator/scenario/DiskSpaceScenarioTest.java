@@ -1,5 +1,6 @@
 package io.rondo.simulator.scenario;
 
+import io.rondo.protocol.message.CatchUpRequest;
 import static io.rondo.protocol.api.DiskPressure.CRITICAL;
 import static io.rondo.protocol.api.DiskPressure.HIGH;
 import static io.rondo.protocol.api.DiskPressure.NONE;
@@ -138,6 +139,22 @@ class DiskSpaceScenarioTest {
         assertThat(scenario.getEventCount(Event.CATCH_UP_FROM_SNAPSHOT)).isPositive();
         assertThat(readFullReplica(2).rows()).hasSize(1);
         scenario.finish();
+    }
+
+    @Test
+    void rangeWithoutASourceDelaysNoLaterDeletionInAnother() {
+        int stalledRange = new Ranges(2).getRange(Scenario.TOKEN_B);
+        scenario.awaitSuccess(scenario.append(1, TOKEN_A));
+        scenario.block(packet -> packet.payload() instanceof CatchUpRequest request && request.range() == stalledRange);
+        setPressures(HIGH, NONE, NONE);
+        scenario.awaitSuccess(scenario.submit(2, new Statement(Statement.Kind.PUT, TOKEN_A, 2, 300)));
+        scenario.awaitSuccess(scenario.submit(2, new Statement(Statement.Kind.PUT, Scenario.TOKEN_B, 2, 300)));
+        scenario.runFor(20 * SECOND);
+
+        scenario.awaitSuccess(scenario.submit(2, DELETION));
+        scenario.runFor(60 * SECOND);
+
+        assertThat(readFullReplica(1).rows()).isEmpty();
     }
 
     @Test

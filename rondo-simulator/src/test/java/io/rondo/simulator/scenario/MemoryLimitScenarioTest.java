@@ -88,6 +88,21 @@ class MemoryLimitScenarioTest {
         scenario.finish();
     }
 
+    @Test
+    void writeSurvivesTheLossOfTheOnlyCurrentReplica() {
+        Statement put = new Statement(Statement.Kind.PUT, TOKEN_A, 2, 10);
+        stallRange(put);
+        Operation write = scenario.awaitSuccess(scenario.submit(4, put));
+        scenario.runFor(10 * SECOND);
+
+        scenario.crash(1);
+        scenario.healNetwork();
+        scenario.restart(2);
+        scenario.runFor(10 * SECOND);
+
+        assertThat(scenario.readWriter(2, TOKEN_A, 2)).isEqualTo(write.getId());
+    }
+
     private void submitRepeatedly(Statement put, long durationMicros) {
         long endMicros = scenario.getNowMicros() + durationMicros;
         while (scenario.getNowMicros() < endMicros) {
