@@ -11,6 +11,9 @@
 **Open.** A write that commits before the loss is known, such as the one whose read finds it, still blocks its partition (`writeThatCommitsBeforeALossIsKnownBlocksNoOtherRow`).
 No safe rule can drop it. A coordinator answers before the outcome is stored elsewhere, and may have read the row before the damage.
 If it then crashes, every disk looks as if the write had never run. Dropping it would lose an acknowledged write to the transaction's intact rows, which needs the operator's consent.
-A coordinator that has not restarted could vouch that it has answered nobody. That narrower case was not built: every engine that has read the row would have to be fenced too.
+
+**What failed.** Only voters supply an input. In [a prototype](../patches/drop-write-with-lost-input.patch), the write ended without effect once every voter had stated that the row is lost, and that it had never supplied it to this write.
+That unblocked the partition in the simulator. But a restart erases that knowledge: with the replicas restarted, an acknowledged write was dropped (`writeThatWasExecutedBeforeALossIsNotDropped`).
+A safe version needs a durable bound on the transactions that a replica may have served, checked before every read of an input, and must exclude former voters. That was not built.
 
 **Cost.** None without damage.

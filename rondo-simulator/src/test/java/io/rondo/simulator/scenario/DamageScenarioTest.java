@@ -1,6 +1,5 @@
 package io.rondo.simulator.scenario;
 
-import io.rondo.protocol.row.Row;
 import static io.rondo.simulator.scenario.Packets.decisions;
 import static io.rondo.simulator.scenario.Packets.ofType;
 import static io.rondo.simulator.scenario.Packets.sentTo;
@@ -27,6 +26,7 @@ import io.rondo.protocol.ring.Placement;
 import io.rondo.protocol.ring.Ranges;
 import io.rondo.protocol.row.KeyIntervals;
 import io.rondo.protocol.row.Keys;
+import io.rondo.protocol.row.Row;
 import io.rondo.protocol.row.Span;
 import io.rondo.simulator.disk.RowTable;
 import io.rondo.simulator.workload.Operation;
@@ -209,7 +209,10 @@ class DamageScenarioTest {
     @ValueSource(booleans = {false, true})
     void writeThatWasExecutedBeforeALossIsNotDropped(boolean restartsReplicas) {
         Interception outcomes = scenario.block(decisions().and(Packets.sentBy(4)));
-        Operation write = scenario.awaitSuccess(scenario.submit(4, new Statement(Statement.Kind.APPEND, TOKEN_A, 2, 0), new Statement(Statement.Kind.PUT, TOKEN_A, 3, 10)));
+        Operation write = scenario.awaitSuccess(scenario.submit(
+                4,
+                new Statement(Statement.Kind.APPEND, TOKEN_A, 2, 0),
+                new Statement(Statement.Kind.PUT, TOKEN_A, 3, 10)));
         damageRowEverywhere(2);
         if (restartsReplicas) {
             IntStream.rangeClosed(1, 3).forEach(scenario::restart);
@@ -219,8 +222,10 @@ class DamageScenarioTest {
         outcomes.release();
         scenario.runFor(SECOND);
 
-        Operation.Answer answer = scenario.awaitSuccess(scenario.readRow(1, TOKEN_A, 3)).getAnswer();
-        List<Row> rows = ((Operation.Answer.RowsRead) answer).result().pages().getFirst().rows();
+        Operation.Answer answer =
+                scenario.awaitSuccess(scenario.readRow(1, TOKEN_A, 3)).getAnswer();
+        List<Row> rows =
+                ((Operation.Answer.RowsRead) answer).result().pages().getFirst().rows();
         assertThat(TestRows.findWriter(TOKEN_A, 3, rows)).isEqualTo(write.getId());
     }
 

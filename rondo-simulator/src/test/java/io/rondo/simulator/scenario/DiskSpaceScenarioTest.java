@@ -1,6 +1,5 @@
 package io.rondo.simulator.scenario;
 
-import io.rondo.protocol.message.CatchUpRequest;
 import static io.rondo.protocol.api.DiskPressure.CRITICAL;
 import static io.rondo.protocol.api.DiskPressure.HIGH;
 import static io.rondo.protocol.api.DiskPressure.NONE;
@@ -13,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.rondo.protocol.api.DiskPressure;
 import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.host.Event;
+import io.rondo.protocol.message.CatchUpRequest;
 import io.rondo.protocol.ring.NodeSet;
 import io.rondo.protocol.ring.Ranges;
 import io.rondo.protocol.row.Page;
