@@ -30,6 +30,8 @@ public final class Literals {
     private static final Pattern INTEGER = Pattern.compile("-?\\d+");
     private static final DateTimeFormatter TIMESTAMP = createFormatter("u-M-d[['T'][' ']H:m[:s]]");
     private static final DateTimeFormatter DATE = createFormatter("u-M-d");
+    private static final Pattern SHORT_YEAR = Pattern.compile("-?\\d{1,3}-");
+    private static final Pattern SINGLE_DIGIT_TIME_FIELD = Pattern.compile("(?<![\\d.])(?=\\d(?!\\d))");
     private static final Pattern TIMESTAMP_PARTS =
             Pattern.compile("(\\d+-\\d+-\\d+(?:[T ]\\d+:\\d+(?::\\d+)?)?)(?:\\.(\\d{1,9}))? ?([A-Za-z+-].*)?");
 
@@ -108,12 +110,12 @@ public final class Literals {
                         case DATE ->
                             isInteger(text)
                                     ? Values.ofInt(Integer.parseUnsignedInt(text))
-                                    : toDate(LocalDate.parse(text, DATE).toEpochDay());
+                                    : toDate(parseDate(text).toEpochDay());
                         case TIME ->
                             Values.ofLong(
                                     isInteger(text)
                                             ? Long.parseLong(text)
-                                            : LocalTime.parse(text).toNanoOfDay());
+                                            : parseTime(text).toNanoOfDay());
                         case TIMESTAMP -> Values.ofLong(isInteger(text) ? Long.parseLong(text) : parseTimestamp(text));
                         case DURATION -> DurationText.parse(text).encode();
                     });
@@ -156,13 +158,29 @@ public final class Literals {
     }
 
     /** A timestamp without a zone is in UTC, so that it means the same on every node. */
+    /** Refuses a year of fewer than four digits, as Cassandra does: 15-01-27 is not meant to be in the year 15. */
+    private static LocalDate parseDate(String text) {
+        if (SHORT_YEAR.matcher(text).lookingAt()) {
+            throw new IllegalArgumentException(text);
+        }
+        return text.startsWith("+") ? LocalDate.parse(text) : LocalDate.parse(text, DATE);
+    }
+
+    private static LocalTime parseTime(String text) {
+        boolean hasSeconds = text.indexOf(':') != text.lastIndexOf(':');
+        return LocalTime.parse(
+                hasSeconds ? SINGLE_DIGIT_TIME_FIELD.matcher(text).replaceAll("0") : text);
+    }
+
     private static long parseTimestamp(String text) {
         Matcher parts = TIMESTAMP_PARTS.matcher(text);
         if (!parts.matches()) {
             throw new IllegalArgumentException(text);
         }
         TemporalAccessor parsed = TIMESTAMP.parseBest(parts.group(1), LocalDateTime::from, LocalDate::from);
-        LocalDateTime local = parsed instanceof LocalDate date ? date.atStartOfDay() : (LocalDateTime) parsed;
+        LocalDateTime local = parsed instanceof LocalDateTime dateTime
+                ? dateTime
+                : parseDate(parts.group(1)).atStartOfDay();
         ZoneId zone = parts.group(3) == null ? ZoneOffset.UTC : ZoneId.of(parts.group(3), ZoneId.SHORT_IDS);
         int millis = parts.group(2) == null ? 0 : Integer.parseInt((parts.group(2) + "00").substring(0, 3));
         return local.atZone(zone).toInstant().toEpochMilli() + millis;

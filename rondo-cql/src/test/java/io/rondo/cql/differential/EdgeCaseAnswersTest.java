@@ -47,6 +47,33 @@ class EdgeCaseAnswersTest {
                         .isEqualTo(session.run(select.formatted(offset))));
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "date, 15-01-27",
+        "date, -15-01-27",
+        "timestamp, 01-02-03",
+        "timestamp, 015-01-27Z",
+        "time, 1:2",
+        "time, 1:2:60"
+    })
+    void refusesAbbreviatedYearOrInvalidTime(String type, String text) {
+        session.assertInvalid("SELECT (%s) '%s' FROM t".formatted(type, text), "Cannot parse");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "date, 0015-01-27, 0015-01-27",
+        "date, +12015-01-27, +12015-01-27",
+        "time, 1:2:3, 01:02:03.000000000",
+        "time, 1:02:3.5, 01:02:03.500000000"
+    })
+    void readsDateOrTime(String type, String text, String expected) {
+        session.run("INSERT INTO t (k, c) VALUES (1, 1)");
+
+        assertThat(session.run("SELECT CAST((%s) '%s' AS text) FROM t".formatted(type, text)))
+                .containsExactly("'" + expected + "'");
+    }
+
     @Test
     void emptyClusteringInChangesNoStaticColumn() {
         session.run("UPDATE t SET s = 2 WHERE k = 1");
