@@ -16,7 +16,9 @@
 - **Found later** by a tester (a model). gocql got the rows in the columns of a reconstructed table, not of its preparation, and the reconstruction never removed a new key column. Both are fixed.
   After one column was added and another dropped, gocql's resend of `SELECT *` got `WriteTimeout`, because that was taken for a possible rename. Only a primary key column can be renamed, so the added column is now null.
   A renamed key column is matched by its index, and a column that was added again by its name, since its type reads the old values.
-- **Open.** That resend still gets `WriteTimeout` if the table was recreated with an incompatible type or other key columns. gocql decodes by its new preparation, in which the old value has no column, and null would be a wrong answer.
+  Another tester (a model) then got the key's value under a new regular column after `RENAME c TO d; ADD c int`, and a dropped column's as the key after `DROP b; RENAME c TO b`.
+  A name that moves into, out of or within the primary key now gets no value (`ColumnProjectionTest`): a rename needs a match by index, and a recreated table one by name.
+- **Open.** That resend still gets `WriteTimeout` after such a move, or if the table was recreated with an incompatible type or other key columns. gocql decodes by its new preparation, in which the old value has no column, and null would be a wrong answer.
 - **Tests.** `FirstAnswerTest`, whose case of a table that was recreated during the upgrade is expected to fail; `AccessControlTest.resendAfterADroppedColumnNeedsTheGrantsOfItsFirstAttempt`.
 - **Cost.** With an ID, a conditional write on one table and a transaction with `SELECT` carry their table definitions: about 40 bytes, and 9 plus the name for each column. An outcome stores them only if it has rows.
   An invalid write with an ID takes a commit, and gets `Unavailable` if its first partition has no majority.

@@ -44,6 +44,11 @@ public sealed interface Result {
             }
             List<String> names = columns.stream().map(ColumnSpec::name).toList();
             List<String> newNames = newColumns.stream().map(ColumnSpec::name).toList();
+            // A rename and a recreated table would need different matches, and cannot be told apart.
+            boolean hasMovedKey = names.stream()
+                    .filter(name -> newNames.contains(name) && (keyNames.contains(name) || newKeyNames.contains(name)))
+                    .anyMatch(name -> keyNames.contains(name) != newKeyNames.contains(name)
+                            || names.indexOf(name) != newNames.indexOf(name));
             int[] indexes = newLabels.stream().mapToInt(labels::indexOf).toArray();
             for (int newIndex = 0; newIndex < indexes.length; newIndex++) {
                 boolean isRenamedKey = newIndex < names.size()
@@ -67,7 +72,7 @@ public sealed interface Result {
             boolean mayBeRenamedOrRetyped = names.stream()
                     .filter(name -> !shownNames.contains(name))
                     .anyMatch(name -> keyNames.contains(name) || newNames.contains(name));
-            if (mayBeRenamedOrRetyped && Arrays.stream(indexes).anyMatch(index -> index < 0)) {
+            if (hasMovedKey || (mayBeRenamedOrRetyped && Arrays.stream(indexes).anyMatch(index -> index < 0))) {
                 throw CqlException.invalid(
                         "The request has run, but its rows have other columns than the prepared statement; query its status");
             }
