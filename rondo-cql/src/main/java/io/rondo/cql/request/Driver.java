@@ -75,13 +75,17 @@ public record Driver(String name, String clientId, String clientAddress) {
         return timestamp < otherTimestamp && timestamp + WriteStamp.MAX_REORDERING_MICROS < otherTimestamp;
     }
 
-    /** Digests the statements and values of a {@link StatementMessage} or {@link BatchMessage}. */
-    static Digest digestContent(Message message) {
-        List<BatchMessage.Entry> entries = message instanceof StatementMessage statement
+    /** The statements of a {@link StatementMessage} or {@link BatchMessage}. */
+    static List<BatchMessage.Entry> getEntries(Message message) {
+        return message instanceof StatementMessage statement
                 ? List.of(new BatchMessage.Entry(statement.id, statement.text, statement.values))
                 : ((BatchMessage) message).entries;
+    }
+
+    /** Digests the statements and values of a {@link StatementMessage} or {@link BatchMessage}. */
+    static Digest digestContent(Message message) {
         Digest digest = new Digest();
-        for (BatchMessage.Entry entry : entries) {
+        for (BatchMessage.Entry entry : getEntries(message)) {
             digest.addBytes(entry.id()).addText(entry.text()).addLong(entry.values().length);
             for (byte[] value : entry.values()) {
                 digest.addLong(Term.isUnset(value) ? 1 : 0).addBytes(value);

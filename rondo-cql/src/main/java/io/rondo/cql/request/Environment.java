@@ -30,5 +30,6 @@ record Environment(
         LowPriorityService lowPriority,
         ReadBudget readBudget,
         ResponseTracker responseTracker,
+        PreparationTracker preparationTracker,
         AtomicLongArray refusalCounts,
         @Nullable AccessControl accessControl) {}

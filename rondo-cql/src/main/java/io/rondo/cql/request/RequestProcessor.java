@@ -86,6 +86,7 @@ public final class RequestProcessor {
                 lowPriority,
                 ReadBudget.createDefault(executor),
                 new ResponseTracker(),
+                new PreparationTracker(),
                 new AtomicLongArray(Failure.values().length),
                 accessControl);
         schemaCommands = new SchemaCommands(environment);
@@ -261,7 +262,8 @@ public final class RequestProcessor {
         });
     }
 
-    private static void respondPrepared(Request request, PreparedStatement statement) {
+    private void respondPrepared(Request request, PreparedStatement statement) {
+        environment.preparationTracker().recordPreparation(request.getSession(), statement, environment.clock().getMonotonicMicros());
         request.getSession().recordPreparation(statement);
         request.respond(statement
                 .getPlanned()

@@ -44,6 +44,10 @@ final class RequestStamper {
             environment.responseTracker().removePendingWrite(pendingOrigin);
         }
         Session session = request.getSession();
+        if (isUnprepared) {
+            long nowMicros = environment.clock().getMonotonicMicros();
+            Driver.getEntries(request.getMessage()).forEach(entry -> environment.preparationTracker().recordUnprepared(session, entry.id(), nowMicros));
+        }
         if (isUnprepared && session.getDriver().isNodeJs() && request.getMessage() instanceof BatchMessage batch) {
             session.getUnpreparedBatches().addBatch(batch, timestamp);
         }

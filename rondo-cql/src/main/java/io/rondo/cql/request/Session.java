@@ -37,7 +37,7 @@ public final class Session {
     private static final int MAX_AWAITED_PREPARATION_COUNT = 4;
 
     /** A driver sends no {@code PREPARE} for a write that it has abandoned. This is the Java driver's timeout. */
-    private static final long PREPARATION_TIMEOUT_MICROS = 2_000_000;
+    static final long PREPARATION_TIMEOUT_MICROS = 2_000_000;
 
     private final Responder responder;
     private final long connectionId = ThreadLocalRandom.current().nextLong();
