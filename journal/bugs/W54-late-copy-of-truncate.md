@@ -1,11 +1,39 @@
 # W54: the late copy of a resent `TRUNCATE` erased acknowledged writes
 
-- **Found by** a tester (a model).
+- **Found by** a tester (a model), and again by another after the first fix.
 - **Symptom.** The Node.js driver resent an idempotent `TRUNCATE` while one node was paused. That node then ran the first copy, and 100 rows that had been written since were gone.
 - **Cause.** Statements on the schema and the roles stored no receipt, as [writes](W2-late-copy-of-a-write.md) do.
-- **Fix.** Each attempt stores one in the metadata partition, with the register version on which the change is conditional. Copies are recognized as those of writes are, also with a renewed timestamp.
-  A copy that would change nothing succeeds, and two copies on one version race for one CAS. That partition has 65,536 receipts, which replace each other.
-- **Tests.** `ResentWriteTest`: `lateCopyOfASchemaChangeErasesNothing`, `lateCopyOfATruncationWithItsOwnTimestampErasesNothing` and those after it.
-  On real nodes, with gocql's speculative execution and pauses of 400 ms, 3 of 90 truncations erased later rows before renewed timestamps were recognized, and none of 191 afterwards.
-- **Cost.** One more round for each attempt, and a command tag. After a crash of its coordinator, a repetition of the statement by Java driver 4 or gocql can get one `WriteTimeout`.
-- **What remains.** The [limits for writes](W2-late-copy-of-a-write.md#what-remains) apply.
+
+## First fix, and why it failed
+
+Each attempt stored a receipt of a write in the metadata partition, and was judged as a write is. A speculative execution of Java driver 4 still erased a row that was
+acknowledged 400 ms after the `TRUNCATE`, in 7 of 56 trials. A write's receipt commits with the write, so a copy that is not late may run. Here the CAS and the fence follow, and a pause
+can delay either for any time. The permitted copy also became the receipt's origin, so its retry after a lost CAS was never suspected.
+
+The same fix failed 2 to 32% of the truncations of 16 threads of one session with `ReadTimeout`: each retry was superseded by another thread, and the driver resends once.
+
+## Fix
+
+No rule on safety measures a delay. The receipt holds the last *group* of a client's equal statements.
+
+1. Statements that are conditional on the same register version form a group, of which one CAS succeeds. One that has read an older version reads again.
+2. Any other starts a group only after the responses of the last one were sent, and its driver has then resent it. That is waived if all were on its own connection, or a minute earlier.
+   A statement that changes nothing succeeds, and joins the group.
+3. A permitted `TRUNCATE` replaces only the table ID that it saw. If that is gone, it takes effect right after the statement that replaced it, and changes nothing.
+   Any other statement that loses its CAS leaves its group, and falls under rule 2 unless it was the last.
+4. A group that follows another waits 50 ms before its CAS, so that the resends of other threads join it.
+
+The metadata partition has 65,536 receipts, which replace each other.
+
+| Rejected | Reason |
+|---|---|
+| Commit the receipt with the CAS, or give the CAS a deadline | A pause between the CAS and the fence erases the same rows. |
+| Exempt a client that has two equal statements pending on one connection | An abandoned copy and the next request of one thread look the same. |
+| Ask for the resend with `IS_BOOTSTRAPPING`, which no retry policy sees | The driver goes to the next node, where an abandoned copy could use the permission. |
+
+- **Tests.** `ResentWriteTest`: `lateCopyOfASchemaChangeErasesNothing` and those after it, up to `truncationThatLosesItsSchemaVersionToAnotherChangeApplies`.
+  On three real nodes, 2 to 64 threads truncated one table without an error.
+- **Cost.** One more round for each attempt, and a command tag. A statement of Java driver 4 or gocql that repeats one within a minute is sent twice, and takes about 100 ms.
+  If the Java driver's retry policy ignores `ReadTimeout`, it fails with that error unless it is prepared. After a crash of the earlier one's coordinator, it gets one `WriteTimeout`.
+- **What remains.** As [for writes](W2-late-copy-of-a-write.md#what-remains), a response that was sent is taken as received. If threads of one client send the same statement concurrently,
+  the abandoned copy of one can be taken for the resend of another. That one then gets an error, or was delayed too.

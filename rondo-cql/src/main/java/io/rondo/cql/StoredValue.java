@@ -46,6 +46,13 @@ public final class StoredValue<T> {
         }
     }
 
+    /** What an edit does to one version. */
+    public enum Effect {
+        CHANGE,
+        NO_OP,
+        FAILURE
+    }
+
     /** Is consulted between the edit of a version and its result. */
     public interface Guard {
         Guard NONE = (_, _) -> CompletableFuture.completedFuture(true);
@@ -53,10 +60,8 @@ public final class StoredValue<T> {
         /**
          * True permits the attempt, and false repeats it on the cluster's current value. A guard that has answered the request
          * itself never completes.
-         *
-         * @param isNoOp whether the edit has succeeded without changing the value
          */
-        CompletableFuture<Boolean> checkAttempt(long version, boolean isNoOp);
+        CompletableFuture<Boolean> checkAttempt(long version, Effect effect);
     }
 
     public record Snapshot<T>(long version, T value) {}
@@ -157,13 +162,15 @@ public final class StoredValue<T> {
         }
         Snapshot<T> current = getSnapshot();
         CompletableFuture<T> edited = CompletableFuture.completedFuture(current).thenApply(edit);
-        boolean isNoOp = !edited.isCompletedExceptionally() && edited.join().equals(current.value());
-        return guard.checkAttempt(current.version(), isNoOp)
+        Effect effect = edited.thenApply(value -> value.equals(current.value()) ? Effect.NO_OP : Effect.CHANGE)
+                .exceptionally(_ -> Effect.FAILURE)
+                .join();
+        return guard.checkAttempt(current.version(), effect)
                 .thenCompose(isPermitted -> {
                     if (!isPermitted) {
                         return refresh().thenApply(_ -> false);
                     }
-                    return isNoOp
+                    return effect == Effect.NO_OP
                             ? CompletableFuture.completedFuture(true)
                             : writeValue(current.version(), edited.join());
                 })

@@ -1,15 +1,18 @@
 package io.rondo.cql.command;
 
 import io.rondo.cql.StoredValue;
-import io.rondo.cql.command.StampedWriteCommand.EarlierResponse;
+import io.rondo.cql.command.MetadataReceiptCommand.Verdict;
 import io.rondo.cql.command.StampedWriteCommand.Refusal;
 import io.rondo.cql.plan.Execution;
 import io.rondo.cql.plan.StampedFrame;
 import io.rondo.protocol.api.Database;
 import io.rondo.protocol.api.Failure;
+import io.rondo.protocol.api.WriteOrigin;
+import io.rondo.protocol.bytes.ByteReader;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import org.jspecify.annotations.Nullable;
+import java.util.concurrent.TimeUnit;
 
 /** Stops a change of the schema or the roles that may be a driver's copy of one that has run, and answers its request. */
 public final class MetadataGuard implements StoredValue.Guard {
@@ -17,10 +20,8 @@ public final class MetadataGuard implements StoredValue.Guard {
     private final RefusalHandler refusalHandler;
     private final Database database;
     private final Executor executor;
-    private EarlierResponse earlierResponse = EarlierResponse.UNCHECKED;
-
-    /** The refusal of any further attempt. */
-    private byte @Nullable [] nextRefusal;
+    private List<WriteOrigin> checkedOrigins = List.of();
+    private boolean areResponsesSent;
 
     private MetadataGuard(Execution execution, StampedFrame frame, Database database, Executor executor) {
         this.database = database;
@@ -35,30 +36,46 @@ public final class MetadataGuard implements StoredValue.Guard {
     }
 
     @Override
-    public CompletableFuture<Boolean> checkAttempt(long version, boolean isNoOp) {
-        if (nextRefusal != null && !isNoOp) {
-            return handleResult(nextRefusal);
-        }
+    public CompletableFuture<Boolean> checkAttempt(long version, StoredValue.Effect effect) {
         CompletableFuture<byte[]> result = new CompletableFuture<>();
         // The change has not started, even if its receipt commits after a timeout.
         database.submit(
-                new MetadataReceiptCommand(frame.getStamp(), earlierResponse, version, isNoOp),
+                new MetadataReceiptCommand(frame.getStamp(), version, effect, checkedOrigins, areResponsesSent),
                 StoredValue.createCallback(result, Failure.UNAVAILABLE));
         return result.thenComposeAsync(this::handleResult, executor);
     }
 
     private CompletableFuture<Boolean> handleResult(byte[] result) {
-        if (Refusal.findIn(result) == null) {
-            if (MetadataReceiptCommand.isPermittedOnce(result)) {
-                nextRefusal = Refusal.DUPLICATE.encode(Refusal.readOrigin(result));
-            }
-            return CompletableFuture.completedFuture(true);
+        if (Refusal.findIn(result) != null) {
+            CompletableFuture<Boolean> retry = new CompletableFuture<>();
+            refusalHandler.handleRefusal(result, _ -> retry.complete(false));
+            return retry;
         }
-        CompletableFuture<Boolean> retry = new CompletableFuture<>();
-        refusalHandler.handleRefusal(result, response -> {
-            earlierResponse = response;
-            retry.complete(false);
+        ByteReader reader = new ByteReader(result);
+        return switch (Verdict.values()[reader.readByte()]) {
+            case PERMITTED -> permitAfter(reader.readLong());
+            case UNCHECKED -> checkResponses(reader.readList(WriteReceipt::readOrigin));
+        };
+    }
+
+    private CompletableFuture<Boolean> permitAfter(long delayMicros) {
+        return delayMicros == 0
+                ? CompletableFuture.completedFuture(true)
+                : CompletableFuture.supplyAsync(
+                        () -> true, CompletableFuture.delayedExecutor(delayMicros, TimeUnit.MICROSECONDS, executor));
+    }
+
+    private CompletableFuture<Boolean> checkResponses(List<WriteOrigin> origins) {
+        CompletableFuture<Boolean> allSent = CompletableFuture.completedFuture(true);
+        for (WriteOrigin origin : origins) {
+            CompletableFuture<Boolean> sent = new CompletableFuture<>();
+            frame.checkResponseSent(origin, sent::complete);
+            allSent = allSent.thenCombine(sent, Boolean::logicalAnd);
+        }
+        return allSent.thenApply(areSent -> {
+            checkedOrigins = origins;
+            areResponsesSent = areSent;
+            return false;
         });
-        return retry;
     }
 }

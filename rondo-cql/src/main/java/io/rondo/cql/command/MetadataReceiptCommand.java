@@ -1,45 +1,58 @@
 package io.rondo.cql.command;
 
+import io.rondo.cql.StoredValue.Effect;
 import io.rondo.cql.bytes.Writers;
-import io.rondo.cql.command.StampedWriteCommand.EarlierResponse;
 import io.rondo.cql.command.StampedWriteCommand.Refusal;
 import io.rondo.cql.plan.WriteStamp;
 import io.rondo.protocol.api.Command;
 import io.rondo.protocol.api.Workspace;
+import io.rondo.protocol.api.WriteOrigin;
 import io.rondo.protocol.bytes.ByteReader;
 import io.rondo.protocol.bytes.ByteWriter;
 import io.rondo.protocol.ring.Ranges;
 import io.rondo.protocol.row.Span;
 import io.rondo.protocol.row.Write;
-import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 
 /**
- * Records that a change of the schema or the roles is about to run, unless it may be a copy of one that has.
+ * Records that a change of the schema or the roles is about to run, unless it may be a copy of one that has. Nothing bounds the time
+ * until it takes effect, so even a copy that is not late must show that its driver still waits.
  * The metadata partition is not swept, so it has a fixed number of receipts, which replace each other.
  *
- * @param version that of the register on which the change is conditional. It is the row digest of the receipt.
- * @param isNoOp whether the statement succeeds at {@code version} without changing anything, as any copy may
+ * @param version that of the register on which the change is conditional
+ * @param effect that of the statement at {@code version}
+ * @param checkedOrigins the equal statements whose coordinators were asked for their responses
+ * @param areResponsesSent whether all of those have been sent
  */
-record MetadataReceiptCommand(WriteStamp stamp, EarlierResponse earlierResponse, long version, boolean isNoOp)
+record MetadataReceiptCommand(
+        WriteStamp stamp, long version, Effect effect, List<WriteOrigin> checkedOrigins, boolean areResponsesSent)
         implements Command {
-    private static final int RECEIPT_COUNT = 1 << 16;
-    private static final int PERMITTED = 0;
+    /** The first byte of a result that is no {@link Refusal}. */
+    enum Verdict {
+        /** The result continues with the microseconds for which the statement must wait. */
+        PERMITTED,
+        /** The statement must be checked again at the current version, once the responses of the origins that follow are. */
+        UNCHECKED;
 
-    /** The result continues with the origin of another copy that is conditional on the same version. */
-    private static final int PERMITTED_ONCE = 1;
+        ByteWriter startResult() {
+            return Writers.takeScratch().writeByte(ordinal());
+        }
+    }
+
+    /** For this time, the other resends of a client can join the first. The Java driver resends a statement only once. */
+    private static final long GROUP_DELAY_MICROS = 50_000;
+
+    private static final int RECEIPT_COUNT = 1 << 16;
 
     static MetadataReceiptCommand read(ByteReader reader) {
         return new MetadataReceiptCommand(
                 StampedWriteCommand.readStamp(reader),
-                EarlierResponse.read(reader),
                 reader.readLong(),
+                MetadataReceipt.readEffect(reader),
+                reader.readList(WriteReceipt::readOrigin),
                 reader.readBoolean());
-    }
-
-    /** Whether the change must not be tried on a later version, which another copy may have written. */
-    static boolean isPermittedOnce(byte[] result) {
-        return result[0] == PERMITTED_ONCE;
     }
 
     @Override
@@ -54,44 +67,97 @@ record MetadataReceiptCommand(WriteStamp stamp, EarlierResponse earlierResponse,
 
     @Override
     public byte[] execute(Workspace workspace, long timestampMicros) {
-        WriteReceipt receipt = loadReceipt(workspace);
-        Refusal refusal = receipt.findSuspicion(stamp, earlierResponse, timestampMicros);
-        boolean sharesVersion = refusal == Refusal.DUPLICATE && receipt.rowDigest() == version;
-        if (refusal != null && !isNoOp && !sharesVersion) {
-            storeReceipt(workspace, receipt.recordRefusal(refusal, stamp, timestampMicros));
-            return refusal.encode(receipt.origin());
+        MetadataReceipt receipt = loadReceipt(workspace);
+        // Its success would not prevent that of a copy which is conditional on the later version.
+        if (version < receipt.version()) {
+            return encodeUnchecked(List.of());
         }
-        WriteReceipt updated = receipt.recordRun(stamp, timestampMicros, version, true);
-        storeReceipt(workspace, refusal == null && !isNoOp ? updated : updated.replaceConnection(stamp));
-        ByteWriter writer = Writers.takeScratch().writeByte(sharesVersion ? PERMITTED_ONCE : PERMITTED);
-        return Writers.releaseToArray(WriteReceipt.writeOrigin(writer, receipt.origin()));
+        if (effect == Effect.NO_OP || (version == receipt.version() && effect == receipt.effect())) {
+            return permit(workspace, receipt, timestampMicros);
+        }
+        // A statement that has lost its version leaves its group, so that no two wait for each other's response.
+        List<WriteOrigin> others = receipt.origins().stream()
+                .filter(origin -> !origin.equals(stamp.origin())
+                        && stamp.getTimestamp() - WriteReceipt.MAX_RESEND_DELAY_MICROS < origin.timestamp())
+                .toList();
+        if (others.isEmpty()) {
+            return startGroup(workspace, 0, timestampMicros);
+        }
+        return checkPossibleCopy(workspace, receipt.withOrigins(others), timestampMicros);
+    }
+
+    private byte[] checkPossibleCopy(Workspace workspace, MetadataReceipt receipt, long timestampMicros) {
+        List<WriteOrigin> others = receipt.origins();
+        WriteOrigin latest = Collections.max(others, Comparator.comparingLong(WriteOrigin::timestamp));
+        boolean isLatest = stamp.getTimestamp() > latest.timestamp();
+        int nodeId = stamp.origin().nodeId();
+        if (isLatest && receipt.retryNodeIds().contains(nodeId)) {
+            return startGroup(workspace, GROUP_DELAY_MICROS, timestampMicros);
+        }
+        if (stamp.getTimestamp() == latest.timestamp()) {
+            storeReceipt(workspace, receipt);
+            return Refusal.DUPLICATE.encode(latest);
+        }
+        if (!checkedOrigins.containsAll(others)) {
+            storeReceipt(workspace, receipt);
+            return encodeUnchecked(others);
+        }
+        if (!areResponsesSent) {
+            // The application's next attempt is compared with this one, and so is not refused for the same reason.
+            storeReceipt(workspace, isLatest ? receipt.withOrigins(List.of(stamp.origin())) : receipt);
+            return Refusal.UNANSWERED.encode(latest);
+        }
+        if (!isLatest) {
+            // It permits no retry, because the next frame on its connection may be another abandoned copy.
+            return Refusal.SUPERSEDED.encode(latest);
+        }
+        if (others.stream()
+                .allMatch(other -> other.connectionId() == stamp.origin().connectionId())) {
+            return startGroup(workspace, GROUP_DELAY_MICROS, timestampMicros);
+        }
+        storeReceipt(workspace, receipt.permitRetry(nodeId, version));
+        return Refusal.SUPERSEDED.encode(latest);
+    }
+
+    private byte[] startGroup(Workspace workspace, long delayMicros, long timestampMicros) {
+        return permit(
+                workspace,
+                new MetadataReceipt(version, effect, timestampMicros + delayMicros, List.of(), List.of()),
+                timestampMicros);
+    }
+
+    private byte[] permit(Workspace workspace, MetadataReceipt receipt, long timestampMicros) {
+        storeReceipt(workspace, receipt.addOrigin(stamp.origin(), version, effect));
+        long delayMicros =
+                effect == Effect.NO_OP ? 0 : Math.clamp(receipt.startMicros() - timestampMicros, 0, GROUP_DELAY_MICROS);
+        return Writers.releaseToArray(Verdict.PERMITTED.startResult().writeLong(delayMicros));
+    }
+
+    private static byte[] encodeUnchecked(List<WriteOrigin> origins) {
+        return Writers.releaseToArray(Verdict.UNCHECKED.startResult().writeList(origins, WriteReceipt::writeOrigin));
     }
 
     @Override
     public byte[] encode() {
         return Writers.releaseToArray(
                 StampedWriteCommand.writeStamp(Writers.takeScratch().writeByte(Commands.METADATA_RECEIPT), stamp)
-                        .writeByte(earlierResponse.ordinal())
                         .writeLong(version)
-                        .writeBoolean(isNoOp));
+                        .writeByte(effect.ordinal())
+                        .writeList(checkedOrigins, WriteReceipt::writeOrigin)
+                        .writeBoolean(areResponsesSent));
     }
 
-    private WriteReceipt loadReceipt(Workspace workspace) {
+    private MetadataReceipt loadReceipt(Workspace workspace) {
         byte[] stored = workspace.get(getKey());
-        return WriteReceipt.decode(
-                stored != null && new ByteReader(stored).readLong() == stamp.hash()
-                        ? Arrays.copyOfRange(stored, Long.BYTES, stored.length)
-                        : null);
+        return stored != null && new ByteReader(stored).readLong() == stamp.hash()
+                ? MetadataReceipt.read(new ByteReader(stored, Long.BYTES))
+                : MetadataReceipt.ABSENT;
     }
 
-    private void storeReceipt(Workspace workspace, WriteReceipt receipt) {
-        byte[] encoded = receipt.encode();
+    private void storeReceipt(Workspace workspace, MetadataReceipt receipt) {
         workspace.write(new Write.Put(
                 getKey(),
-                Writers.create(Long.BYTES + encoded.length)
-                        .writeLong(stamp.hash())
-                        .writeRaw(encoded)
-                        .toArray()));
+                Writers.releaseToArray(receipt.write(Writers.takeScratch().writeLong(stamp.hash())))));
     }
 
     private byte[] getKey() {

@@ -49,7 +49,7 @@ public record WriteReceipt(
     private static final int MAX_REFUSAL_COUNT = 2 * MAX_COPY_COUNT + 2;
 
     /** The Java driver closes a silent connection, and resends its requests, after 35 s at the latest. */
-    private static final long MAX_RESEND_DELAY_MICROS = TimeUnit.MINUTES.toMicros(1);
+    static final long MAX_RESEND_DELAY_MICROS = TimeUnit.MINUTES.toMicros(1);
 
     /** The Java driver's timeout, before which a speculative execution starts. */
     private static final long MAX_SPECULATION_DELAY_MICROS = 2_000_000;

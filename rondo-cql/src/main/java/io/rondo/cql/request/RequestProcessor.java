@@ -263,7 +263,10 @@ public final class RequestProcessor {
     }
 
     private void respondPrepared(Request request, PreparedStatement statement) {
-        environment.preparationTracker().recordPreparation(request.getSession(), statement, environment.clock().getMonotonicMicros());
+        environment
+                .preparationTracker()
+                .recordPreparation(
+                        request.getSession(), statement, environment.clock().getMonotonicMicros());
         request.getSession().recordPreparation(statement);
         request.respond(statement
                 .getPlanned()

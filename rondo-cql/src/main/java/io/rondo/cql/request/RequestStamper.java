@@ -46,7 +46,9 @@ final class RequestStamper {
         Session session = request.getSession();
         if (isUnprepared) {
             long nowMicros = environment.clock().getMonotonicMicros();
-            Driver.getEntries(request.getMessage()).forEach(entry -> environment.preparationTracker().recordUnprepared(session, entry.id(), nowMicros));
+            Driver.getEntries(request.getMessage())
+                    .forEach(
+                            entry -> environment.preparationTracker().recordUnprepared(session, entry.id(), nowMicros));
         }
         if (isUnprepared && session.getDriver().isNodeJs() && request.getMessage() instanceof BatchMessage batch) {
             session.getUnpreparedBatches().addBatch(batch, timestamp);

@@ -84,10 +84,15 @@ final class SchemaCommands {
     void truncate(Request request, Statement.Truncate statement, @Nullable String keyspace) {
         checkUserKeyspace(statement.table(), keyspace);
         startChange(request);
+        Truncation truncation = new Truncation(request.createMetadataGuard());
         request.continueAfter(
-                updateSchema(
-                        request.createMetadataGuard(),
-                        current -> createEditor(request, current, keyspace).truncateTable(statement.table())),
+                updateSchema(truncation, current -> {
+                    Schema truncated = createEditor(request, current, keyspace).truncateTable(statement.table());
+                    int tableId = new SchemaScope(current, keyspace)
+                            .getTable(statement.table())
+                            .id();
+                    return truncation.selectTable(tableId) ? truncated : current;
+                }),
                 change -> awaitFence(request, change.after(), () -> request.complete(Result.EMPTY)));
     }
 

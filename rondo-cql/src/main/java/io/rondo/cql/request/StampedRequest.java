@@ -70,9 +70,10 @@ record StampedRequest(Environment environment, Request request, WriteStamp stamp
     /** Waits briefly to send {@code UNPREPARED}, because the driver does not retry a {@link ResendException} after another retry. */
     private void requestResend(long earlierTimestamp, int remainingPollCount) {
         Session session = request.getSession();
-        boolean canPrepare = preparedId != null && environment.preparationTracker().canPrepareAgain(session, preparedId);
-        boolean isPrepared = canPrepare
-                && session.tryRequestPreparation(environment.clock().getMonotonicMicros());
+        boolean canPrepare =
+                preparedId != null && environment.preparationTracker().canPrepareAgain(session, preparedId);
+        boolean isPrepared =
+                canPrepare && session.tryRequestPreparation(environment.clock().getMonotonicMicros());
         if (!isPrepared && canPrepare && remainingPollCount > 0) {
             CompletableFuture.delayedExecutor(PREPARATION_POLL_MILLIS, TimeUnit.MILLISECONDS, environment.executor())
                     .execute(() -> requestResend(earlierTimestamp, remainingPollCount - 1));

@@ -42,6 +42,10 @@ class ResentWriteTest {
     private static final String INCREMENT = "UPDATE ks.counters SET c = c + 1 WHERE k = 1";
     private static final String SET_B = "UPDATE ks.t SET v = 'b' WHERE k = 1";
 
+    private static final String TRUNCATE = "TRUNCATE ks.t";
+
+    static final List<String> ERASING_CHANGES = List.of(TRUNCATE, "DROP TABLE IF EXISTS ks.t");
+
     static final List<String> PLAIN_WRITES = List.of(
             SET_A,
             "DELETE FROM ks.t WHERE k = 1",
@@ -243,41 +247,155 @@ class ResentWriteTest {
         assertThat(send(stalled, statement, 10)).isInstanceOf(Result.class);
     }
 
-    @Test
-    void onlyOneOfTwoCopiesOnTheSameSchemaVersionApplies() throws Exception {
+    @ParameterizedTest
+    @FieldSource("ERASING_CHANGES")
+    void onlyOneOfTwoCopiesOnTheSameSchemaVersionApplies(String statement) throws Exception {
         connectDriver(NODE);
         CompletableFuture<Runnable> receiptDelivery = new CompletableFuture<>();
         cluster.resultInterceptor = receiptDelivery::complete;
-        stalled.send(RawClient.encode(1, new Query("TRUNCATE ks.t", createOptions(10))));
+        stalled.send(RawClient.encode(1, new Query(statement, createOptions(10))));
         receiptDelivery.get();
         cluster.resultInterceptor = Runnable::run;
-        applyWrite("TRUNCATE ks.t", 10);
-        applyWrite(SET_B, 20);
+        applyWrite(statement, 10);
+        writeToCurrentTable();
 
         receiptDelivery.get().run();
 
-        assertThat(stalled.receive().message).isInstanceOf(WriteTimeout.class);
+        assertThat(stalled.receive().message)
+                .isInstanceOf(statement.equals(TRUNCATE) ? Result.class : WriteTimeout.class);
         assertThat(readValues()).containsExactly("b");
     }
 
-    @Test
-    void secondCopyThatLosesItsSchemaVersionDoesNotApply() throws Exception {
+    @ParameterizedTest
+    @FieldSource("ERASING_CHANGES")
+    void secondCopyThatLosesItsSchemaVersionDoesNotApply(String statement) throws Exception {
         connectDriver(NODE);
         BlockingQueue<Runnable> receiptDeliveries = new LinkedBlockingQueue<>();
         cluster.resultInterceptor = receiptDeliveries::add;
-        healthy.send(RawClient.encode(1, new Query("TRUNCATE ks.t", createOptions(10))));
+        healthy.send(RawClient.encode(1, new Query(statement, createOptions(10))));
         Runnable firstDelivery = receiptDeliveries.take();
-        stalled.send(RawClient.encode(1, new Query("TRUNCATE ks.t", createOptions(10))));
+        stalled.send(RawClient.encode(1, new Query(statement, createOptions(10))));
         Runnable secondDelivery = receiptDeliveries.take();
         cluster.resultInterceptor = Runnable::run;
         firstDelivery.run();
         assertThat(healthy.receive().message).isInstanceOf(Result.class);
-        applyWrite(SET_B, 20);
+        writeToCurrentTable();
 
         secondDelivery.run();
 
-        assertThat(stalled.receive().message).isInstanceOf(WriteTimeout.class);
+        assertThat(stalled.receive().message)
+                .isInstanceOf(statement.equals(TRUNCATE) ? Result.class : WriteTimeout.class);
         assertThat(readValues()).containsExactly("b");
+    }
+
+    @ParameterizedTest
+    @FieldSource("ERASING_CHANGES")
+    void speculativeSchemaChangeThatIsNotLateErasesNothing(String statement) throws IOException {
+        connectDriver(JAVA);
+        long nowMicros = cluster.clusterMicros.getAsLong();
+        cluster.clusterMicros = () -> nowMicros;
+        applyWrite(statement, 10);
+        writeToCurrentTable();
+
+        assertThat(send(stalled, statement, 3010)).isInstanceOf(ReadTimeout.class);
+        assertThat(readValues()).containsExactly("b");
+    }
+
+    @ParameterizedTest
+    @FieldSource("ERASING_CHANGES")
+    void speculativeSchemaChangeThatIsDelayedAfterItsReceiptErasesNothing(String statement) throws Exception {
+        connectDriver(GOCQL);
+        Runnable receiptDelivery = sendWithoutResult(stalled, statement, 3010);
+        applyWrite(statement, 10);
+        writeToCurrentTable();
+
+        receiptDelivery.run();
+
+        assertThat(stalled.receive().message)
+                .isInstanceOf(statement.equals(TRUNCATE) ? Result.class : Unprepared.class);
+        assertThat(readValues()).containsExactly("b");
+    }
+
+    @Test
+    void resendsOfConcurrentTruncationsAllSucceed() throws Exception {
+        connectDriver(JAVA);
+        applyWrite(TRUNCATE, 10);
+        applyWrite(SET_B, 20);
+        Thread.sleep(2);
+        try (RawClient third = openConnection(2, JAVA, "client")) {
+            assertThat(send(stalled, TRUNCATE, 30)).isInstanceOf(ReadTimeout.class);
+            assertThat(send(third, TRUNCATE, 31)).isInstanceOf(ReadTimeout.class);
+            Runnable receiptDelivery = sendWithoutResult(third, TRUNCATE, 40);
+
+            assertThat(send(stalled, TRUNCATE, 41)).isInstanceOf(Result.class);
+            receiptDelivery.run();
+
+            assertThat(third.receive().message).isInstanceOf(Result.class);
+            assertThat(readValues()).isEmpty();
+        }
+    }
+
+    @Test
+    void truncationThatLosesItsSchemaVersionToAnotherChangeApplies() throws Exception {
+        connectDriver(JAVA);
+        applyWrite(SET_B, 5);
+        Runnable receiptDelivery = sendWithoutResult(stalled, TRUNCATE, 10);
+        applyWrite("ALTER TABLE ks.t ADD w int", 20);
+
+        receiptDelivery.run();
+
+        assertThat(stalled.receive().message).isInstanceOf(Result.class);
+        assertThat(readValues()).isEmpty();
+    }
+
+    private void writeToCurrentTable() throws IOException {
+        applyWrite("CREATE TABLE IF NOT EXISTS ks.t (k int PRIMARY KEY, v text)", 15);
+        applyWrite(SET_B, 20);
+    }
+
+    /** Returns the delivery of the result of the first command of {@code statement}. */
+    private Runnable sendWithoutResult(RawClient client, String statement, long timestamp) throws Exception {
+        CompletableFuture<Runnable> delivery = new CompletableFuture<>();
+        cluster.resultInterceptor = delivery::complete;
+        client.send(RawClient.encode(1, new Query(statement, createOptions(timestamp))));
+        delivery.get();
+        cluster.resultInterceptor = Runnable::run;
+        return delivery.get();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void javaDriverGetsUnpreparedOnlyIfItHasPreparedTheWriteOnce(int preparationCount) throws IOException {
+        connectDriver(JAVA);
+        byte[] id;
+        try (RawClient other = openConnection(1, JAVA, "other")) {
+            id = prepareStatement(other, SET_A);
+        }
+        for (int index = 0; index < preparationCount; index++) {
+            prepareStatement(stalled, SET_A);
+        }
+        applyPreparedWrite(healthy, SET_A, 10);
+        applyWrite(SET_B, 20);
+
+        assertThat(stalled.call(new Execute(id, createOptions(30))))
+                .isInstanceOf(preparationCount == 1 ? Unprepared.class : ReadTimeout.class);
+        assertThat(readValues()).containsExactly("b");
+        assertThat(stalled.call(new Execute(id, createOptions(31)))).isInstanceOf(Result.class);
+    }
+
+    @Test
+    void preparationsThatTheJavaDriverRepeatsByItselfAreNotCounted() throws Exception {
+        connectDriver(JAVA);
+        prepareStatement(stalled, SET_A);
+        closeStalledConnection();
+        stalled = openConnection(1, JAVA, "client");
+        applyPreparedWrite(healthy, SET_A, 10);
+        applyWrite(SET_B, 20);
+
+        for (long timestamp = 1; timestamp <= 2; timestamp++) {
+            assertThat(stalled.call(new Execute(prepareStatement(stalled, SET_A), createOptions(timestamp))))
+                    .isInstanceOf(Unprepared.class);
+        }
     }
 
     @Test

@@ -1,0 +1,72 @@
+package io.rondo.cql.command;
+
+import io.rondo.cql.StoredValue.Effect;
+import io.rondo.protocol.api.WriteOrigin;
+import io.rondo.protocol.bytes.ByteReader;
+import io.rondo.protocol.bytes.ByteWriter;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The last group of one client's equal statements on the schema or the roles. The statements of a group are conditional on the same
+ * version of their register, so at most one of them applies.
+ *
+ * @param version the highest version of the register that such a statement has reported
+ * @param effect that of the group at {@code version}, or null if no statement can join it
+ * @param startMicros the commit timestamp before which the group does not write
+ * @param origins of the statements that may succeed, or have
+ * @param retryNodeIds the coordinators that have requested a resend since all of {@code origins} were answered
+ */
+record MetadataReceipt(
+        long version,
+        @Nullable Effect effect,
+        long startMicros,
+        List<WriteOrigin> origins,
+        List<Integer> retryNodeIds) {
+    static final MetadataReceipt ABSENT = new MetadataReceipt(0, null, 0, List.of(), List.of());
+
+    private static final int MAX_ORIGIN_COUNT = 64;
+
+    static MetadataReceipt read(ByteReader reader) {
+        return new MetadataReceipt(
+                reader.readLong(),
+                reader.readNullable(MetadataReceipt::readEffect),
+                reader.readLong(),
+                reader.readList(WriteReceipt::readOrigin),
+                reader.readList(ByteReader::readInt));
+    }
+
+    static Effect readEffect(ByteReader reader) {
+        return Effect.values()[reader.readByte()];
+    }
+
+    ByteWriter write(ByteWriter writer) {
+        return writer.writeLong(version)
+                .writeNullable(effect, (target, value) -> target.writeByte(value.ordinal()))
+                .writeLong(startMicros)
+                .writeList(origins, WriteReceipt::writeOrigin)
+                .writeList(retryNodeIds, ByteWriter::writeInt);
+    }
+
+    /** Withdraws the right to retry, because the driver may get the response of {@code origin} first. */
+    MetadataReceipt addOrigin(WriteOrigin origin, long newVersion, Effect newEffect) {
+        List<WriteOrigin> newOrigins = Stream.concat(Stream.of(origin), origins.stream())
+                .distinct()
+                .limit(MAX_ORIGIN_COUNT)
+                .toList();
+        return new MetadataReceipt(newVersion, newEffect, startMicros, newOrigins, List.of());
+    }
+
+    MetadataReceipt withOrigins(List<WriteOrigin> newOrigins) {
+        return new MetadataReceipt(version, effect, startMicros, newOrigins, retryNodeIds);
+    }
+
+    /** Lets the next statement through {@code nodeId} start a group. None can join this one any more. */
+    MetadataReceipt permitRetry(int nodeId, long newVersion) {
+        List<Integer> nodeIds = Stream.concat(Stream.of(nodeId), retryNodeIds.stream())
+                .distinct()
+                .toList();
+        return new MetadataReceipt(newVersion, null, startMicros, origins, nodeIds);
+    }
+}
