@@ -10,7 +10,7 @@
   replicas have answered and it has their schema (`DataDirectoryTest.markerOfAnOlderDirectoryIsKeptOnlyWithASchema`). A first attempt checked the cached version instead, and failed on real nodes: gossip had brought an old schema by then.
   A cluster without any keyspace needs all nodes up for its upgrade.
 - **An older directory without `roles`** could take those of a stale peer, and accept a replaced password. The conversion notes that in `membership/rolecheck`, and a node with TLS
-  then serves clients only once it has read the roles from the metadata range.
+  then serves clients only once it has read the roles from the metadata range. A stop during that wait opened the CQL port briefly; its fix has no test.
 - **An older directory without `clock`** has forgotten which times it confirmed. It loses its marker too, so it votes only once the other replicas of its ranges have answered.
   `DataDirectoryTest.detectsMissingFileOfAnOlderDirectory` covers both files.
 - **Still open.** If every node loses `clock` before that first start, a cluster whose ring has never changed takes its time from the wall clocks, and fast ones expire cells early

@@ -207,7 +207,9 @@ final class RunningNode implements MembershipListener, AdministeredNode {
         if (awaitUnlessTerminated(startedEngines)) {
             awaitRestartHandshake(startedEngines.join());
             awaitCurrentRoles();
-            startClients();
+            if (!termination.isDone()) {
+                startClients();
+            }
         }
     }
 

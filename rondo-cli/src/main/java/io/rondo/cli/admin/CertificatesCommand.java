@@ -1,6 +1,7 @@
 package io.rondo.cli.admin;
 
 import io.rondo.cli.CommandException;
+import io.rondo.server.security.TlsContexts;
 import io.rondo.storage.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -74,6 +75,8 @@ public final class CertificatesCommand implements Callable<Integer> {
                 if (!DurableFiles.exists(directory)) {
                     authority.issue(directory, entry.getKey(), entry.getValue(), Duration.ofDays(validityDays));
                     created.add(directory);
+                } else if (!DurableFiles.exists(directory.resolve(TlsContexts.AUTHORITY_FILE))) {
+                    throw new CommandException(directory + " is incomplete; delete it, and run the command again");
                 }
             }
         } catch (GeneralSecurityException e) {

@@ -41,6 +41,9 @@ import java.util.stream.Stream;
  * a new attempt copies its ranges again, and chooses a new point.
  */
 public final class Backup {
+    /** Keeps a second backup out of the directory while that is still empty. */
+    private static final String LOCK_FILE = "lock";
+
     private static final int MAX_ATTEMPTS = 5;
     private static final long RENEWAL_INTERVAL_MICROS = BackupSource.LEASE_MICROS / 6;
     /** Requests for outcomes are small and wait for a journal sync, so a pass over all ranges needs many at a time. */
@@ -109,6 +112,7 @@ public final class Backup {
             }
         } finally {
             sendLeaseRequests("release");
+            Files.delete(directory.resolve(LOCK_FILE));
         }
     }
 
@@ -151,6 +155,7 @@ public final class Backup {
                 throw new IOException(directory + " is not empty");
             }
         }
+        Files.createFile(directory.resolve(LOCK_FILE));
     }
 
     private Optional<Manifest> runAttempt(Ranges ranges, int attempt) throws IOException, InterruptedException {

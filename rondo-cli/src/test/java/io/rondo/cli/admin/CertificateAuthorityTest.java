@@ -13,7 +13,9 @@ import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Set;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -71,6 +73,15 @@ class CertificateAuthorityTest {
                         Files.readString(file).strip(), Files.readString(node.resolve(TlsContexts.KEY_FILE))));
 
         assertThat(TlsContexts.loadClientContext(node)).isNotNull();
+    }
+
+    @Test
+    void directoryOfAnInterruptedRunIsReported(@TempDir Path directory) throws Exception {
+        CertificatesCommand.createMissing(directory, List.of("127.0.0.1"));
+        Files.delete(directory.resolve("127.0.0.1").resolve(TlsContexts.AUTHORITY_FILE));
+
+        assertThat(catchThrowable(() -> CertificatesCommand.createMissing(directory, List.of("127.0.0.1"))))
+                .hasMessageContaining("127.0.0.1 is incomplete");
     }
 
     private static TlsContexts loadExpiredContexts(Path authority, String name, int lagDays) throws Exception {

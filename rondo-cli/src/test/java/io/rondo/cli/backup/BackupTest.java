@@ -27,12 +27,14 @@ import java.io.PrintWriter;
 import java.io.Writer;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -57,12 +59,14 @@ class BackupTest {
     private volatile long clusterMicros = 1;
     private volatile long outageEndMicros;
     private volatile long refusedHoldId;
+    private volatile Consumer<String> requestListener = _ -> {};
 
     @BeforeEach
     void startNodes() throws IOException {
         for (int nodeId : REPLICAS) {
             HttpServer server = HttpServer.create(
                     new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0, "/", exchange -> {
+                        requestListener.accept(exchange.getRequestURI().getPath());
                         Object response = createResponse(nodeId, exchange);
                         exchange.sendResponseHeaders(
                                 response instanceof AdminResult result && !result.isAccepted() ? 409 : 200, 0);
@@ -113,6 +117,21 @@ class BackupTest {
         plannedReplicas = List.of(1, 2, 4);
 
         assertThat(backUpRows(directory)).map(row -> (int) row.key()[0]).containsOnly(1, 2);
+    }
+
+    @Test
+    void occupiesItsDirectoryBeforeItCopiesRows(@TempDir Path directory) throws Exception {
+        List<Integer> fileCounts = new CopyOnWriteArrayList<>();
+        requestListener = _ -> {
+            if (Files.exists(directory.resolve("backup"))) {
+                fileCounts.add(directory.resolve("backup").toFile().list().length);
+            }
+        };
+
+        writeBackup(directory.resolve("backup"));
+
+        assertThat(fileCounts).isNotEmpty().doesNotContain(0);
+        assertThat(directory.resolve("backup/lock")).doesNotExist();
     }
 
     @Test
