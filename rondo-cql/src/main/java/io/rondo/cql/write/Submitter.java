@@ -69,7 +69,7 @@ final class Submitter {
             Execution execution,
             @Nullable RequestId requestId,
             long[] tokens,
-            WriteProgram program,
+            WriteProgram boundProgram,
             boolean hasVolatileValue,
             Function<CommandResult, Result> formatter) {
         execution.checkStatusToken(tokens);
@@ -81,13 +81,7 @@ final class Submitter {
             throw invalid(
                     "A request with an ID cannot generate its partition key, because a retry would reach another partition");
         }
-        for (Check check : program.checks()) {
-            if (check.mutationCount() > 0 && !execution.isUpgradeComplete()) {
-                throw invalid("Statement " + check.statementIndex()
-                        + " tests and changes a number that an earlier statement writes, "
-                        + "which is refused until the upgrade of every node from release 0.4.0 is complete");
-            }
-        }
+        WriteProgram program = execution.isUpgradeComplete() ? boundProgram : restrictToRelease04(boundProgram);
         long knownNanos = Costs.estimateWrite(tokens.length, program.countRows(), countBytes(execution.getValues()));
         ResultCallback callback = new ResultCallback(execution, CqlException::ofWriteFailure, formatter);
         callback.setResultContext(program.resultContext());
@@ -125,6 +119,19 @@ final class Submitter {
 
     Fingerprint createFingerprint(Execution execution) {
         return hasher.createFingerprint(execution.getValues(), execution.supportsRelease06());
+    }
+
+    /** The refusal is a bind error, because a coordinator of release 0.4.0 may have run the request, whose outcome then stands. */
+    private static WriteProgram restrictToRelease04(WriteProgram program) {
+        for (Check check : program.checks()) {
+            if (check.mutationCount() > 0 && program.bindError() == null) {
+                return WriteProgram.ofBindError(invalid("Statement " + check.statementIndex()
+                        + " tests and changes a number that an earlier statement writes, "
+                        + "which is refused until the upgrade of every node from release 0.4.0 is complete; "
+                        + "then send it with a new request ID"));
+            }
+        }
+        return program;
     }
 
     private static long countBytes(byte[] @Nullable [] values) {
