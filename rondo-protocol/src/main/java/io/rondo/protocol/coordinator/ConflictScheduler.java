@@ -1,5 +1,8 @@
 package io.rondo.protocol.coordinator;
 
+import java.util.Queue;
+import java.util.PriorityQueue;
+import java.util.Comparator;
 import static java.util.Objects.requireNonNull;
 
 import io.rondo.protocol.Limits;
@@ -33,6 +36,15 @@ final class ConflictScheduler {
 
     private static final int SMOOTHED_SAMPLE_COUNT = 8;
 
+    /** A command may start before an older one whose replica set has more than this multiple of its timeout. */
+    private static final int OVERTAKING_TIMEOUT_RATIO = 2;
+
+    /** @param requests oldest first, and never empty */
+    private record Backlog(Shards shards, ArrayDeque<Request> requests) {
+        static final Comparator<Backlog> ARRIVAL_ORDER =
+                Comparator.comparingLong(backlog -> backlog.requests().element().arrivalMicros);
+    }
+
     /** @param timer batches the command if it is still blocked */
     private record BlockedCommand(Shards shards, Scheduler.Timer timer) {}
 
@@ -44,9 +56,9 @@ final class ConflictScheduler {
 
     /**
      * The commands that have not been examined, because {@code maxBlockedCommands} others are blocked or {@link #window} is full, by their
-     * slowest replica set. Oldest first.
+     * slowest replica set.
      */
-    private final Map<Shards, ArrayDeque<Request>> backlogs = new LinkedHashMap<>();
+    private final Map<Shards, Backlog> backlogs = new LinkedHashMap<>();
 
     /** The commands that wait for a claim to end. */
     private final Map<Request, BlockedCommand> blocked = new LinkedHashMap<>();
@@ -87,11 +99,12 @@ final class ConflictScheduler {
             batchRequest(request);
         } else {
             Shards shards = findSlowestShards(request.command.getTokens());
-            ArrayDeque<Request> backlog = backlogs.computeIfAbsent(shards, _ -> new ArrayDeque<>(1));
-            backlog.add(request);
-            backlogCommandCount++;
-            if (drainBacklog(shards, backlog)) {
-                backlogs.remove(shards);
+            if (!tryDispatchRequest(request, shards, backlogs.isEmpty())) {
+                backlogs.computeIfAbsent(shards, _ -> new Backlog(shards, new ArrayDeque<>()))
+                        .requests()
+                        .add(request);
+                backlogCommandCount++;
+                scheduleAdvance();
             }
         }
     }
@@ -106,9 +119,8 @@ final class ConflictScheduler {
                 singleClaims.remove(token);
             }
         }
-        if (!(blocked.isEmpty() && backlogs.isEmpty()) && !isAdvanceScheduled) {
-            isAdvanceScheduled = true;
-            scheduler.defer(this::startUnblockedRequests);
+        if (!(blocked.isEmpty() && backlogs.isEmpty())) {
+            scheduleAdvance();
         }
     }
 
@@ -150,27 +162,48 @@ final class ConflictScheduler {
         return slowestShards;
     }
 
-    private void examineBacklogs() {
-        backlogs.entrySet().removeIf(entry -> drainBacklog(entry.getKey(), entry.getValue()));
+    private void scheduleAdvance() {
+        if (!isAdvanceScheduled) {
+            isAdvanceScheduled = true;
+            scheduler.defer(this::startUnblockedRequests);
+        }
     }
 
-    /** Returns whether {@code backlog} has become empty. */
-    private boolean drainBacklog(Shards shards, ArrayDeque<Request> backlog) {
-        while (!backlog.isEmpty()) {
-            Request request = backlog.element();
-            long[] tokens = request.command.getTokens();
-            // The queue refuses a request whose deadline has passed.
-            if (scheduler.getNowMicros() >= batcher.admission.getDeadlineMicros(request) || shouldBatch(tokens)) {
-                batchRequest(request);
-            } else if (isBlockedLimitReached(shards) || !window.tryMakeRoom(shards)) {
-                return false;
-            } else if (isClaimed(tokens)) {
-                blockRequest(request, shards);
-            } else {
-                startAlone(request, shards);
+    /** Takes commands in arrival order. They overtake only those of much slower replica sets, or a burst would starve behind new ones. */
+    private void examineBacklogs() {
+        Queue<Backlog> candidates = new PriorityQueue<>(Backlog.ARRIVAL_ORDER);
+        candidates.addAll(backlogs.values());
+        long minStoppedTimeoutMicros = Long.MAX_VALUE;
+        while (!candidates.isEmpty()) {
+            Backlog backlog = candidates.remove();
+            long timeoutMicros = batcher.roundTrips.getTimeoutMicros(backlog.shards());
+            boolean mayStart = timeoutMicros < minStoppedTimeoutMicros / OVERTAKING_TIMEOUT_RATIO;
+            if (!tryDispatchRequest(backlog.requests().element(), backlog.shards(), mayStart)) {
+                minStoppedTimeoutMicros = Math.min(minStoppedTimeoutMicros, timeoutMicros);
+                continue;
             }
-            backlog.remove();
+            backlog.requests().remove();
             backlogCommandCount--;
+            if (backlog.requests().isEmpty()) {
+                backlogs.remove(backlog.shards());
+            } else {
+                candidates.add(backlog);
+            }
+        }
+    }
+
+    /** Returns whether {@code request} was batched, blocked or started. The last two require {@code mayStart}. */
+    private boolean tryDispatchRequest(Request request, Shards shards, boolean mayStart) {
+        long[] tokens = request.command.getTokens();
+        // The queue refuses a request whose deadline has passed.
+        if (scheduler.getNowMicros() >= batcher.admission.getDeadlineMicros(request) || shouldBatch(tokens)) {
+            batchRequest(request);
+        } else if (!mayStart || isBlockedLimitReached(shards) || !window.tryMakeRoom(shards)) {
+            return false;
+        } else if (isClaimed(tokens)) {
+            blockRequest(request, shards);
+        } else {
+            startAlone(request, shards);
         }
         return true;
     }
