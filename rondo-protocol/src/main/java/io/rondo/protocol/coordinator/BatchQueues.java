@@ -1,5 +1,6 @@
 package io.rondo.protocol.coordinator;
 
+import java.util.stream.IntStream;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.List;
@@ -43,6 +44,10 @@ final class BatchQueues {
 
     int getClaimedTokenCount() {
         return claimCounts.size();
+    }
+
+    boolean hasUnusedQueue() {
+        return IntStream.of(tokenCounts).anyMatch(tokenCount -> tokenCount == 0);
     }
 
     boolean containsQueue(CommandQueue queue) {

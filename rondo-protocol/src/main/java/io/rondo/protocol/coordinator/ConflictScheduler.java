@@ -259,7 +259,17 @@ final class ConflictScheduler {
                 return true;
             }
         }
-        return false;
+        return shouldBatchEarly(tokens);
+    }
+
+    /**
+     * On slow replicas, a chain of single commands outlasts its requests before a long wait reveals it. So while few tokens are in use, a
+     * command takes an unused queue, where it starts at once and collects the later ones, or is batched at its first conflict.
+     */
+    private boolean shouldBatchEarly(long[] tokens) {
+        return singleClaims.size() + batchQueues.getClaimedTokenCount() < DENSE_TOKEN_COUNT
+                && batcher.roundTrips.getTimeoutMicros(getShards(tokens[0])) >= limits.longWaitMicros()
+                && (batchQueues.hasUnusedQueue() || isClaimed(tokens));
     }
 
     /** Whether recent commands have so few tokens that most of a batch would repeat a token. */
