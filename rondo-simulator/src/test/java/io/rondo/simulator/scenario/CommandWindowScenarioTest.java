@@ -47,6 +47,20 @@ class CommandWindowScenarioTest {
     }
 
     @Test
+    void commandDoesNotOvertakeTheBacklogOfAnEquallyFastReplicaSet() {
+        IntStream.rangeClosed(1, 6).forEach(nodeId -> scenario.getMachine(nodeId).setExtraSyncMicros(2 * MILLISECOND));
+        for (int index = 0; index < 20; index++) {
+            scenario.awaitSuccess(scenario.append(7, TOKEN_A2, TOKEN_B));
+        }
+        List<Operation> burst = submitBurst(TOKEN_A, TOKEN_A + BURST_COUNT);
+        scenario.runFor(MILLISECOND / 2);
+
+        scenario.awaitSuccess(scenario.append(7, TOKEN_B, TOKEN_B + 1));
+
+        assertThat(burst.subList(0, BURST_COUNT / 2)).allMatch(Operation::isSuccessful);
+    }
+
+    @Test
     void stuckCommandsLeaveTheWindow() {
         IntStream.of(4, 5, 6).forEach(scenario::crash);
         submitBurst(TOKEN_B, TOKEN_B + BURST_COUNT);

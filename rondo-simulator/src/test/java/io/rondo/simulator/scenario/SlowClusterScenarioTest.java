@@ -1,5 +1,6 @@
 package io.rondo.simulator.scenario;
 
+import java.util.stream.LongStream;
 import static io.rondo.simulator.scenario.Packets.ofType;
 import static io.rondo.simulator.scenario.Packets.sentBy;
 import static io.rondo.simulator.scenario.Packets.sentTo;
@@ -35,6 +36,39 @@ class SlowClusterScenarioTest {
         delayAllPackets(60 * MILLISECOND);
 
         assertThat(runTrades()).allMatch(Operation::isSuccessful);
+    }
+
+    /** Every 2 s, the trades move to four tokens whose contention no node has seen. */
+    @Test
+    void tradesWithinNewGroupsOfTokensAllSucceed() {
+        delayAllPackets(80 * MILLISECOND);
+        scenario.runFor(3 * SECOND);
+        SeededRandom random = new SeededRandom(1);
+        List<Operation> trades = new ArrayList<>();
+        for (int index = 0; index < 400; index++) {
+            long offset = 10L * (index / 100);
+            long[] tokens = LongStream.of(ContentionScenarioTest.chooseTokens(random, 2, 4))
+                    .map(token -> token + offset)
+                    .toArray();
+            trades.add(scenario.append(1 + index % NODE_COUNT, tokens));
+            scenario.runFor(20 * MILLISECOND);
+        }
+
+        trades.forEach(scenario::awaitSuccess);
+    }
+
+    /** More commands than a loop has batch queues. */
+    @Test
+    void commandsWithoutConflictsTakeOneRoundTrip() {
+        delayAllPackets(80 * MILLISECOND);
+        List<Operation> writes = new ArrayList<>();
+        for (int index = 0; index < 40; index++) {
+            writes.add(scenario.append(7, TOKEN_A + index, TOKEN_B + index));
+            scenario.runFor(MILLISECOND);
+        }
+        scenario.runFor(170 * MILLISECOND);
+
+        assertThat(writes).allMatch(Operation::isSuccessful);
     }
 
     /** The chain has a transaction of each node, and each takes two messages. */
