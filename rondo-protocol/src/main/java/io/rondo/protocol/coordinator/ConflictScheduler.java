@@ -31,8 +31,10 @@ final class ConflictScheduler {
     /** The repetitions in a sample of pairs among 170 tokens. With more tokens, single commands are faster. */
     private static final int DENSE_REPEAT_COUNT = 40;
 
-    /** With more claimed tokens, a wait within one timeout shows a busy cluster, and batches of all those tokens would form one chain. */
     private static final int DENSE_TOKEN_COUNT = 170;
+
+    /** A backlog of this many commands is a burst. */
+    private static final int BURST_COMMAND_COUNT = 32;
 
     private static final int SMOOTHED_SAMPLE_COUNT = 8;
 
@@ -72,6 +74,9 @@ final class ConflictScheduler {
     /** How many tokens of a sample were repetitions of an earlier one. */
     private double meanRepeatCount;
 
+    /** One request timeout after the last burst. */
+    private long burstEndMicros;
+
     private int backlogCommandCount;
     private int extendedClaimCount;
     private boolean isAdvanceScheduled;
@@ -103,7 +108,9 @@ final class ConflictScheduler {
                 backlogs.computeIfAbsent(shards, _ -> new Backlog(shards, new ArrayDeque<>()))
                         .requests()
                         .add(request);
-                backlogCommandCount++;
+                if (++backlogCommandCount >= BURST_COMMAND_COUNT) {
+                    burstEndMicros = scheduler.getNowMicros() + batcher.settings.requestTimeoutMicros();
+                }
                 scheduleAdvance();
             }
         }
@@ -127,7 +134,7 @@ final class ConflictScheduler {
     /** Keeps batching the commands on {@code tokens} if the chain probably continues through other coordinators. */
     void onExecuted(long[] tokens, long waitMicros) {
         if (waitMicros >= limits.longWaitMicros()
-                && (batchQueues.getClaimedTokenCount() < DENSE_TOKEN_COUNT
+                && (isLightlyLoaded()
                         || waitMicros >= batcher.getLongWaitMicros(getShards(tokens[0])))) {
             extendClaims(tokens, batcher.settings.requestTimeoutMicros());
         } else if (isDense()) {
@@ -263,13 +270,19 @@ final class ConflictScheduler {
     }
 
     /**
-     * On slow replicas, a chain of single commands outlasts its requests before a long wait reveals it. So while few tokens are in use, a
+     * On slow replicas, a chain of single commands outlasts its requests before a long wait reveals it. So under a light load, a
      * command takes an unused queue, where it starts at once and collects the later ones, or is batched at its first conflict.
      */
     private boolean shouldBatchEarly(long[] tokens) {
-        return singleClaims.size() + batchQueues.getClaimedTokenCount() < DENSE_TOKEN_COUNT
+        return isLightlyLoaded()
                 && batcher.roundTrips.getTimeoutMicros(getShards(tokens[0])) >= limits.longWaitMicros()
                 && (batchQueues.hasUnusedQueue() || isClaimed(tokens));
+    }
+
+    /** With more tokens, or after a burst, waits show a busy cluster, and the batches of all those tokens would form one chain. */
+    private boolean isLightlyLoaded() {
+        return singleClaims.size() + batchQueues.getClaimedTokenCount() < DENSE_TOKEN_COUNT
+                && scheduler.getNowMicros() >= burstEndMicros;
     }
 
     /** Whether recent commands have so few tokens that most of a batch would repeat a token. */
