@@ -43,7 +43,7 @@ public record Limits(
                 /* maxLargeBytes= */ 2 << 20,
                 /* maxUnsyncedBytes= */ 64 << 20,
                 /* maxChainLength= */ 4,
-                /* maxBlockedCommands= */ 8,
+                /* maxBlockedCommands= */ 4,
                 /* leaseMicros= */ requestTimeoutMicros / 3,
                 /* longWaitMicros= */ requestTimeoutMicros / 30,
                 /* minStallMicros= */ requestTimeoutMicros / 15,
