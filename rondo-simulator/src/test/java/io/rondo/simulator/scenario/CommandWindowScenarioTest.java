@@ -61,6 +61,18 @@ class CommandWindowScenarioTest {
     }
 
     @Test
+    void fourConflictsCloseTheWindow() {
+        IntStream.of(1, 2, 3).forEach(nodeId -> scenario.getMachine(nodeId).setExtraSyncMicros(2 * MILLISECOND));
+        List<Operation> writes = IntStream.range(0, 40)
+                .mapToObj(index -> scenario.append(7, TOKEN_A + index / 2, TOKEN_B + index))
+                .toList();
+        scenario.runFor(MILLISECOND);
+
+        assertThat(proposals.getPayloads()).hasSize(4);
+        writes.forEach(scenario::awaitSuccess);
+    }
+
+    @Test
     void stuckCommandsLeaveTheWindow() {
         IntStream.of(4, 5, 6).forEach(scenario::crash);
         submitBurst(TOKEN_B, TOKEN_B + BURST_COUNT);
