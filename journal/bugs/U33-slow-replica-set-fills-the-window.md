@@ -4,5 +4,8 @@
 - **Symptom.** With 90 ms of delay to two replicas and 1,000 transactions a second on one loop, the median latency on another replica set rose from 26 to 987 ms, and 9 of its 48 requests got `Overloaded`.
 - **Causes.** All replica sets shared one `CommandWindow`, one backlog and the limit of eight blocked commands. The window's capacity followed the nearest replica's round trip, not a majority's.
 - **Fix.** A command counts toward its slowest replica set. Each set has its own backlog, may take an equal share of a full window, and may have one blocked command beyond the limit. The capacity follows a majority's round trip.
-- **Cost.** Commands start in arrival order only within a replica set. Each set in use has at least one command in flight, so a large cluster exceeds the window.
+- **The first version starved bursts.** All backlogs advanced side by side, so new commands of one set took half of the window from old ones of another. The simulated burst of [K9](K9-burst-of-trades.md)
+  then drained in 1.94 to 2.06 s instead of 1.73 to 1.79 s. A command now overtakes only those of sets with more than twice its timeout, which gave 1.80 to 1.84 s.
+- **Cost.** A set that is less than twice as slow as another still delays it. Each set in use has at least one command in flight, so a large cluster exceeds the window.
 - **Tests.** `SlowClusterScenarioTest`: `slowReplicaSetDelaysNoTransactionOfAnother`, `conflictsOnASlowReplicaSetDelayNoTransactionOfAnother` and `windowGrowsWithTheDistanceOfTheMajority`. All three fail without the fix.
+  `CommandWindowScenarioTest.commandDoesNotOvertakeTheBacklogOfAnEquallyFastReplicaSet` fails with the first version. The tester's case was not repeated on real nodes.

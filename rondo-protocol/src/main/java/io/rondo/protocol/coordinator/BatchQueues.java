@@ -1,9 +1,9 @@
 package io.rondo.protocol.coordinator;
 
-import java.util.stream.IntStream;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**

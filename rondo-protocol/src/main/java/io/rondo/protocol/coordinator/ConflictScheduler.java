@@ -1,8 +1,5 @@
 package io.rondo.protocol.coordinator;
 
-import java.util.Queue;
-import java.util.PriorityQueue;
-import java.util.Comparator;
 import static java.util.Objects.requireNonNull;
 
 import io.rondo.protocol.Limits;
@@ -12,9 +9,12 @@ import io.rondo.protocol.runtime.Scheduler;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
 
 /**
  * Decides whether a multi-token command runs alone, waits for another, or joins a batch. Transactions that share a token execute one
@@ -134,8 +134,7 @@ final class ConflictScheduler {
     /** Keeps batching the commands on {@code tokens} if the chain probably continues through other coordinators. */
     void onExecuted(long[] tokens, long waitMicros) {
         if (waitMicros >= limits.longWaitMicros()
-                && (isLightlyLoaded()
-                        || waitMicros >= batcher.getLongWaitMicros(getShards(tokens[0])))) {
+                && (isLightlyLoaded() || waitMicros >= batcher.getLongWaitMicros(getShards(tokens[0])))) {
             extendClaims(tokens, batcher.settings.requestTimeoutMicros());
         } else if (isDense()) {
             extendClaims(tokens, 2 * batcher.settings.minRetryMicros());

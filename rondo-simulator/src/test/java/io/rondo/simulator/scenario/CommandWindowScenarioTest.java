@@ -48,7 +48,8 @@ class CommandWindowScenarioTest {
 
     @Test
     void commandDoesNotOvertakeTheBacklogOfAnEquallyFastReplicaSet() {
-        IntStream.rangeClosed(1, 6).forEach(nodeId -> scenario.getMachine(nodeId).setExtraSyncMicros(2 * MILLISECOND));
+        IntStream.rangeClosed(1, 6)
+                .forEach(nodeId -> scenario.getMachine(nodeId).setExtraSyncMicros(2 * MILLISECOND));
         for (int index = 0; index < 20; index++) {
             scenario.awaitSuccess(scenario.append(7, TOKEN_A2, TOKEN_B));
         }

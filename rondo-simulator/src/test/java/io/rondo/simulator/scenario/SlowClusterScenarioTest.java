@@ -1,6 +1,5 @@
 package io.rondo.simulator.scenario;
 
-import java.util.stream.LongStream;
 import static io.rondo.simulator.scenario.Packets.ofType;
 import static io.rondo.simulator.scenario.Packets.sentBy;
 import static io.rondo.simulator.scenario.Packets.sentTo;
@@ -23,6 +22,7 @@ import io.rondo.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** All nodes are up, but every message takes long, as it does on saturated CPUs. Requests time out after 3 s. */
