@@ -1,5 +1,6 @@
 package io.rondo.cql.select;
 
+import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
 import io.rondo.cql.plan.PeakBytes;
@@ -91,7 +92,7 @@ final class OptimisticSnapshot {
 
     private void validateFrontiers(List<ReadResult> current) {
         List<Long> staleTokens = IntStream.range(0, tokens.size())
-                .filter(index -> isStale(requireNonNull(resultsByToken.get(tokens.get(index))), current.get(index)))
+                .filter(index -> isStale(requireNonNull(resultsByToken.get(tokens.get(index))).frontier(), current.get(index).frontier()))
                 .mapToObj(tokens::get)
                 .toList();
         if (!staleTokens.isEmpty()) {
@@ -121,9 +122,8 @@ final class OptimisticSnapshot {
                         .orElseThrow()));
     }
 
-    private static boolean isStale(ReadResult earlier, ReadResult current) {
-        Timestamp earlierFrontier = earlier.frontier();
-        Timestamp currentFrontier = current.frontier();
+    /** Whether a transaction may lie between two reads of one token. */
+    static boolean isStale(@Nullable Timestamp earlierFrontier, @Nullable Timestamp currentFrontier) {
         return earlierFrontier == null || currentFrontier == null || currentFrontier.isAfter(earlierFrontier);
     }
 

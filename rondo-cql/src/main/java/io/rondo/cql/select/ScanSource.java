@@ -1,5 +1,6 @@
 package io.rondo.cql.select;
 
+import io.rondo.protocol.txn.Timestamp;
 import static io.rondo.cql.CqlException.invalid;
 
 import io.rondo.cql.plan.Execution;
@@ -56,6 +57,9 @@ final class ScanSource {
     /** How often the scan has returned to the first row of {@link #resumedPartition}. */
     private int restartCount;
 
+    /** That of the last read from the first row of {@link #resumedPartition} after a restart. */
+    private @Nullable Timestamp restartFrontier;
+
     private int readCount = 1;
     private int maxReadCount = MAX_PARALLEL_READS;
 
@@ -94,7 +98,7 @@ final class ScanSource {
         readCount = Math.clamp(maxCount, 1, readCount);
     }
 
-    /** Whether the scan goes on only once a single read covers its partition, or finds a live row there. */
+    /** Whether the scan goes on only once a single read covers its partition, a pass over it meets no write, or it finds a live row there. */
     boolean hasRestartedPartition() {
         return restartCount > 0;
     }
@@ -205,7 +209,13 @@ final class ScanSource {
         if (!builder.add(staticRow, result) || !page.rows().stream().allMatch(row -> builder.add(row, result))) {
             return false;
         }
-        if (page.isTruncated()) {
+        boolean isUnchanged = false;
+        if (hasRestartedPartition() && isAtFirstRow(partition)) {
+            // If no transaction lies between the starts of two passes, the first has seen all rows at one instant.
+            isUnchanged = builder.hasStaticOnlyRow() && !OptimisticSnapshot.isStale(restartFrontier, result.frontier());
+            restartFrontier = result.frontier();
+        }
+        if (page.isTruncated() && !isUnchanged) {
             resumeAfter(page.rows().getLast().key(), builder);
         } else if (builder.hasStaticOnlyRow() && !isAtFirstRow(partition)) {
             // A live row may have been written behind the scan, so only a read of all rows shows that there is none.
@@ -217,6 +227,7 @@ final class ScanSource {
         }
         if (resumedPartition == null) {
             restartCount = 0;
+            restartFrontier = null;
         }
         return true;
     }

@@ -100,9 +100,10 @@ class ScanTest {
         assertThat(session.runPaged("SELECT c, s FROM t", 100)).containsExactly("null, 0");
     }
 
-    @Test
-    void staticOnlyRowIsReturnedAfterRowsOfADroppedColumn() {
-        IntStream.range(0, 10)
+    @ParameterizedTest
+    @ValueSource(ints = {10, 24})
+    void staticOnlyRowIsReturnedAfterRowsOfADroppedColumn(int rowCount) {
+        IntStream.range(0, rowCount)
                 .forEach(index ->
                         session.run("UPDATE t SET s = 0, b = ? WHERE k = 1 AND c = " + index, new byte[900_000]));
         session.define("ALTER TABLE t DROP b");
