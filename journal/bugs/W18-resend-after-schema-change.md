@@ -11,6 +11,8 @@
 - **Limits.** An outcome from before the upgrade never recorded its definitions or time, so the resend's plan formats it. Release 0.4.0 has no command for a lookup. The lookup tries about 64 definitions, and none that was evicted.
   A statement that is valid on a table that was recreated with another partition key has another token. The schema records the time of the last such change, and a request whose ID is at most a day later
   first looks up its former tokens (`FormerKeyLookup`). No later ID was accepted before the change. The time is not recorded until every node runs 0.6.0, so a resend after an earlier change still runs as a new request.
+  A tester (a model) then showed that renames change a partition key too, which is fixed (`RenamedKeyResendTest`). A resend that spans several recreations can still run again:
+  the history merges repeated columns, so an intermediate definition may not be reconstructed. That case is expected to fail.
   For that day, such writes take a second commit, which needs the former token's range. Adding that token to the write itself was rejected: writes that shared the old key would conflict.
   If a column has another type and the node lacks the prepared statement, the Java and Python drivers stop at "ID mismatch".
 - **Found later** by a tester (a model). gocql got the rows in the columns of a reconstructed table, not of its preparation, and the reconstruction never removed a new key column. Both are fixed.

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param fenceVersion the register version of the last change that altered, truncated or dropped a table. A plan from
  *     an earlier version may name retired IDs, and must not run.
  * @param isRestoring whether a restore has yet to write some of the rows
- * @param keyChangeMillis when a table was last recreated with another partition key, or 0. Set only once every node runs release 0.6.0.
+ * @param keyChangeMillis when a table last got another partition key, or 0. Set only once every node runs release 0.6.0.
  */
 public record Schema(
         Map<String, Keyspace> keyspaces,
@@ -110,14 +110,14 @@ public record Schema(
                 keyChangeMillis);
     }
 
-    /** Records {@code nowMillis} if a table that {@code previous} lacks once had another partition key. */
+    /** Records {@code nowMillis} if a creation or a rename since {@code previous} has given a table another partition key than it once had. */
     public Schema withKeyChangeAfter(Schema previous, long nowMillis) {
-        Set<List<String>> previousNames = previous.getTables()
-                .map(table -> List.of(table.keyspace(), table.name()))
-                .collect(Collectors.toSet());
+        Map<List<String>, List<Column>> previousKeys = previous.getTables()
+                .collect(Collectors.toMap(table -> List.of(table.keyspace(), table.name()), Table::getPartitionKey));
         boolean hasKeyChange = getTables()
-                .anyMatch(table -> !previousNames.contains(List.of(table.keyspace(), table.name()))
-                        && history.hadOtherPartitionKey(table));
+                .anyMatch(table ->
+                        !table.getPartitionKey().equals(previousKeys.get(List.of(table.keyspace(), table.name())))
+                                && history.hadOtherPartitionKey(table));
         return hasKeyChange
                 ? new Schema(
                         keyspaces,

@@ -1,6 +1,5 @@
 package io.rondo.cql.select;
 
-import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
 import io.rondo.cql.plan.PeakBytes;
@@ -22,6 +21,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads several tokens at one instant without a transaction, so it blocks nothing and its rows reach no journal. It reads each token,
@@ -92,7 +92,9 @@ final class OptimisticSnapshot {
 
     private void validateFrontiers(List<ReadResult> current) {
         List<Long> staleTokens = IntStream.range(0, tokens.size())
-                .filter(index -> isStale(requireNonNull(resultsByToken.get(tokens.get(index))).frontier(), current.get(index).frontier()))
+                .filter(index -> isStale(
+                        requireNonNull(resultsByToken.get(tokens.get(index))).frontier(),
+                        current.get(index).frontier()))
                 .mapToObj(tokens::get)
                 .toList();
         if (!staleTokens.isEmpty()) {

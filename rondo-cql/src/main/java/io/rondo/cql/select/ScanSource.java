@@ -1,6 +1,5 @@
 package io.rondo.cql.select;
 
-import io.rondo.protocol.txn.Timestamp;
 import static io.rondo.cql.CqlException.invalid;
 
 import io.rondo.cql.plan.Execution;
@@ -18,6 +17,7 @@ import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Page;
 import io.rondo.protocol.row.Row;
 import io.rondo.protocol.row.Span;
+import io.rondo.protocol.txn.Timestamp;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
