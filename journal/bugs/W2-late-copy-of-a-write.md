@@ -89,7 +89,7 @@ of its own that does not advance can get one error on each connection.
 
 A write of Java or gocql that repeats an earlier one on another connection, after its rows have changed, takes up to three rounds and a question to a peer. Clients that alternate
 between two values got 0.25 to 0.6 of their former rate. After a crash, each such write gets one `WriteTimeout`. A Java client can still see errors if its retry policy
-ignores `ReadTimeout`, if its throttler has under four permits for each connection, or if another session has prepared the statement.
+ignores `ReadTimeout`, if its throttler has under four permits for each connection, or if it [cannot prepare the statement again](U32-repeated-writes-get-errors.md).
 
 With speculative execution, the error of a second copy overtook the first copy's success, for 47 of 62,503 writes of Node.js in a tester's (a model's) run.
 The error now waits until the first copy is answered.

@@ -14,14 +14,16 @@ The same fix failed 2 to 32% of the truncations of 16 threads of one session wit
 
 ## Fix
 
-No rule on safety measures a delay. The receipt holds the last *group* of a client's equal statements.
+No rule depends on how long a statement takes. The receipt holds the last *group* of a client's equal statements.
 
 1. Statements that are conditional on the same register version form a group, of which one CAS succeeds. One that has read an older version reads again.
-2. Any other starts a group only after the responses of the last one were sent, and its driver has then resent it. That is waived if all were on its own connection, or a minute earlier.
+2. Any other starts a group only after the responses of the last one were sent, and its driver has been asked 250 ms later to resend it. The resend is waived if all were on its own connection, or a minute earlier.
    A statement that changes nothing succeeds, and joins the group.
 3. A permitted `TRUNCATE` replaces only the table ID that it saw. If that is gone, it takes effect right after the statement that replaced it, and changes nothing.
    Any other statement that loses its CAS leaves its group, and falls under rule 2 unless it was the last.
 4. A group that follows another waits 50 ms before its CAS, so that the resends of other threads join it.
+
+Without those 250 ms, 3 of 341 trials on overloaded CPUs still lost the row. In both that were traced, the driver had handled the request to resend 1 ms before the earlier response.
 
 The metadata partition has 65,536 receipts, which replace each other.
 
@@ -33,7 +35,7 @@ The metadata partition has 65,536 receipts, which replace each other.
 
 - **Tests.** `ResentWriteTest`: `lateCopyOfASchemaChangeErasesNothing` and those after it, up to `truncationThatLosesItsSchemaVersionToAnotherChangeApplies`.
   On three real nodes, 2 to 64 threads truncated one table without an error.
-- **Cost.** One more round for each attempt, and a command tag. A statement of Java driver 4 or gocql that repeats one within a minute is sent twice, and takes about 100 ms.
+- **Cost.** One more round for each attempt, and a command tag. A statement of Java driver 4 or gocql that repeats one within a minute is sent twice, and takes about 350 ms.
   If the Java driver's retry policy ignores `ReadTimeout`, it fails with that error unless it is prepared. After a crash of the earlier one's coordinator, it gets one `WriteTimeout`.
-- **What remains.** As [for writes](W2-late-copy-of-a-write.md#what-remains), a response that was sent is taken as received. If threads of one client send the same statement concurrently,
-  the abandoned copy of one can be taken for the resend of another. That one then gets an error, or was delayed too.
+- **What remains.** As [for writes](W2-late-copy-of-a-write.md#what-remains), a response that was sent is taken as received, here after 250 ms. If threads of one client send the same statement concurrently and speculatively,
+  an abandoned copy that reaches a node after that of another thread was refused there is taken for its resend.

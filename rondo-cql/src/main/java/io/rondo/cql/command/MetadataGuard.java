@@ -1,6 +1,7 @@
 package io.rondo.cql.command;
 
 import io.rondo.cql.StoredValue;
+import io.rondo.cql.command.MetadataReceiptCommand.Responses;
 import io.rondo.cql.command.MetadataReceiptCommand.Verdict;
 import io.rondo.cql.command.StampedWriteCommand.Refusal;
 import io.rondo.cql.plan.Execution;
@@ -21,7 +22,7 @@ public final class MetadataGuard implements StoredValue.Guard {
     private final Database database;
     private final Executor executor;
     private List<WriteOrigin> checkedOrigins = List.of();
-    private boolean areResponsesSent;
+    private Responses responses = Responses.POSSIBLY_LOST;
 
     private MetadataGuard(Execution execution, StampedFrame frame, Database database, Executor executor) {
         this.database = database;
@@ -40,7 +41,7 @@ public final class MetadataGuard implements StoredValue.Guard {
         CompletableFuture<byte[]> result = new CompletableFuture<>();
         // The change has not started, even if its receipt commits after a timeout.
         database.submit(
-                new MetadataReceiptCommand(frame.getStamp(), version, effect, checkedOrigins, areResponsesSent),
+                new MetadataReceiptCommand(frame.getStamp(), version, effect, checkedOrigins, responses),
                 StoredValue.createCallback(result, Failure.UNAVAILABLE));
         return result.thenComposeAsync(this::handleResult, executor);
     }
@@ -53,16 +54,20 @@ public final class MetadataGuard implements StoredValue.Guard {
         }
         ByteReader reader = new ByteReader(result);
         return switch (Verdict.values()[reader.readByte()]) {
-            case PERMITTED -> permitAfter(reader.readLong());
+            case PERMITTED -> completeAfter(reader.readLong(), true);
+            case IN_TRANSIT -> {
+                responses = Responses.RECEIVED;
+                yield completeAfter(reader.readLong(), false);
+            }
             case UNCHECKED -> checkResponses(reader.readList(WriteReceipt::readOrigin));
         };
     }
 
-    private CompletableFuture<Boolean> permitAfter(long delayMicros) {
+    private CompletableFuture<Boolean> completeAfter(long delayMicros, boolean isPermitted) {
         return delayMicros == 0
-                ? CompletableFuture.completedFuture(true)
+                ? CompletableFuture.completedFuture(isPermitted)
                 : CompletableFuture.supplyAsync(
-                        () -> true, CompletableFuture.delayedExecutor(delayMicros, TimeUnit.MICROSECONDS, executor));
+                        () -> isPermitted, CompletableFuture.delayedExecutor(delayMicros, TimeUnit.MICROSECONDS, executor));
     }
 
     private CompletableFuture<Boolean> checkResponses(List<WriteOrigin> origins) {
@@ -74,7 +79,7 @@ public final class MetadataGuard implements StoredValue.Guard {
         }
         return allSent.thenApply(areSent -> {
             checkedOrigins = origins;
-            areResponsesSent = areSent;
+            responses = areSent ? Responses.SENT : Responses.POSSIBLY_LOST;
             return false;
         });
     }

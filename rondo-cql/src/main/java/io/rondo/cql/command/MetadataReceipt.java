@@ -15,16 +15,17 @@ import org.jspecify.annotations.Nullable;
  * @param version the highest version of the register that such a statement has reported
  * @param effect that of the group at {@code version}, or null if no statement can join it
  * @param startMicros the commit timestamp before which the group does not write
+ * @param answeredMicros the commit timestamp at which all of {@code origins} were first known to be answered, or 0
  * @param origins of the statements that may succeed, or have
  * @param retryNodeIds the coordinators that have requested a resend since all of {@code origins} were answered
  */
 record MetadataReceipt(
         long version,
         @Nullable Effect effect,
-        long startMicros,
+        long startMicros, long answeredMicros,
         List<WriteOrigin> origins,
         List<Integer> retryNodeIds) {
-    static final MetadataReceipt ABSENT = new MetadataReceipt(0, null, 0, List.of(), List.of());
+    static final MetadataReceipt ABSENT = new MetadataReceipt(0, null, 0, 0, List.of(), List.of());
 
     private static final int MAX_ORIGIN_COUNT = 64;
 
@@ -32,6 +33,7 @@ record MetadataReceipt(
         return new MetadataReceipt(
                 reader.readLong(),
                 reader.readNullable(MetadataReceipt::readEffect),
+                reader.readLong(),
                 reader.readLong(),
                 reader.readList(WriteReceipt::readOrigin),
                 reader.readList(ByteReader::readInt));
@@ -44,22 +46,26 @@ record MetadataReceipt(
     ByteWriter write(ByteWriter writer) {
         return writer.writeLong(version)
                 .writeNullable(effect, (target, value) -> target.writeByte(value.ordinal()))
-                .writeLong(startMicros)
+                .writeLong(startMicros).writeLong(answeredMicros)
                 .writeList(origins, WriteReceipt::writeOrigin)
                 .writeList(retryNodeIds, ByteWriter::writeInt);
     }
 
     /** Withdraws the right to retry, because the driver may get the response of {@code origin} first. */
-    MetadataReceipt addOrigin(WriteOrigin origin, long newVersion, Effect newEffect) {
+    MetadataReceipt addOrigin(WriteOrigin origin, long newVersion, @Nullable Effect newEffect) {
         List<WriteOrigin> newOrigins = Stream.concat(Stream.of(origin), origins.stream())
                 .distinct()
                 .limit(MAX_ORIGIN_COUNT)
                 .toList();
-        return new MetadataReceipt(newVersion, newEffect, startMicros, newOrigins, List.of());
+        return new MetadataReceipt(newVersion, newEffect, startMicros, 0, newOrigins, List.of());
     }
 
     MetadataReceipt withOrigins(List<WriteOrigin> newOrigins) {
-        return new MetadataReceipt(version, effect, startMicros, newOrigins, retryNodeIds);
+        return new MetadataReceipt(version, effect, startMicros, answeredMicros, newOrigins, retryNodeIds);
+    }
+
+    MetadataReceipt recordAnswered(long timestampMicros) {
+        return answeredMicros == 0 ? new MetadataReceipt(version, effect, startMicros, timestampMicros, origins, retryNodeIds) : this;
     }
 
     /** Lets the next statement through {@code nodeId} start a group. None can join this one any more. */
@@ -67,6 +73,6 @@ record MetadataReceipt(
         List<Integer> nodeIds = Stream.concat(Stream.of(nodeId), retryNodeIds.stream())
                 .distinct()
                 .toList();
-        return new MetadataReceipt(newVersion, null, startMicros, origins, nodeIds);
+        return new MetadataReceipt(newVersion, null, startMicros, answeredMicros, origins, nodeIds);
     }
 }

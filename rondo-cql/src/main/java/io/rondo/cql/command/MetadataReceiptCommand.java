@@ -24,21 +24,29 @@ import java.util.List;
  * @param version that of the register on which the change is conditional
  * @param effect that of the statement at {@code version}
  * @param checkedOrigins the equal statements whose coordinators were asked for their responses
- * @param areResponsesSent whether all of those have been sent
+ * @param responses what is known of all of those
  */
 record MetadataReceiptCommand(
-        WriteStamp stamp, long version, Effect effect, List<WriteOrigin> checkedOrigins, boolean areResponsesSent)
+        WriteStamp stamp, long version, Effect effect, List<WriteOrigin> checkedOrigins, Responses responses)
         implements Command {
     /** The first byte of a result that is no {@link Refusal}. */
     enum Verdict {
         /** The result continues with the microseconds for which the statement must wait. */
         PERMITTED,
         /** The statement must be checked again at the current version, once the responses of the origins that follow are. */
-        UNCHECKED;
+        UNCHECKED,
+        /** The statement must be checked again after the microseconds that follow, when the responses count as received. */
+        IN_TRANSIT;
 
         ByteWriter startResult() {
             return Writers.takeScratch().writeByte(ordinal());
         }
+    }
+
+    enum Responses {
+        POSSIBLY_LOST,
+        SENT,
+        RECEIVED
     }
 
     /** For this time, the other resends of a client can join the first. The Java driver resends a statement only once. */
@@ -52,7 +60,7 @@ record MetadataReceiptCommand(
                 reader.readLong(),
                 MetadataReceipt.readEffect(reader),
                 reader.readList(WriteReceipt::readOrigin),
-                reader.readBoolean());
+                Responses.values()[reader.readByte()]);
     }
 
     @Override
@@ -91,7 +99,8 @@ record MetadataReceiptCommand(
         WriteOrigin latest = Collections.max(others, Comparator.comparingLong(WriteOrigin::timestamp));
         boolean isLatest = stamp.getTimestamp() > latest.timestamp();
         int nodeId = stamp.origin().nodeId();
-        if (isLatest && receipt.retryNodeIds().contains(nodeId)) {
+        // A frame that has waited for a check arrived before that resend was requested.
+        if (isLatest && checkedOrigins.isEmpty() && receipt.retryNodeIds().contains(nodeId)) {
             return startGroup(workspace, GROUP_DELAY_MICROS, timestampMicros);
         }
         if (stamp.getTimestamp() == latest.timestamp()) {
@@ -102,27 +111,30 @@ record MetadataReceiptCommand(
             storeReceipt(workspace, receipt);
             return encodeUnchecked(others);
         }
-        if (!areResponsesSent) {
+        if (responses == Responses.POSSIBLY_LOST) {
             // The application's next attempt is compared with this one, and so is not refused for the same reason.
-            storeReceipt(workspace, isLatest ? receipt.withOrigins(List.of(stamp.origin())) : receipt);
+            storeReceipt(workspace, isLatest ? receipt.withOrigins(List.of()).addOrigin(stamp.origin(), version, null) : receipt);
             return Refusal.UNANSWERED.encode(latest);
         }
-        if (!isLatest) {
-            // It permits no retry, because the next frame on its connection may be another abandoned copy.
-            return Refusal.SUPERSEDED.encode(latest);
-        }
-        if (others.stream()
-                .allMatch(other -> other.connectionId() == stamp.origin().connectionId())) {
+        if (isLatest && others.stream().allMatch(other -> other.connectionId() == stamp.origin().connectionId())) {
             return startGroup(workspace, GROUP_DELAY_MICROS, timestampMicros);
         }
-        storeReceipt(workspace, receipt.permitRetry(nodeId, version));
+        // A driver that got the request to resend before one of those responses would resend a copy, and then abandon it.
+        MetadataReceipt answered = receipt.recordAnswered(timestampMicros);
+        long transitMicros = Math.min(answered.answeredMicros() - timestampMicros, 0) + WriteStamp.MAX_REORDERING_MICROS;
+        if (responses == Responses.SENT && transitMicros > 0) {
+            storeReceipt(workspace, answered);
+            return Writers.releaseToArray(Verdict.IN_TRANSIT.startResult().writeLong(transitMicros));
+        }
+        // A lower timestamp permits no retry, because the next frame on its connection may be another abandoned copy.
+        storeReceipt(workspace, isLatest ? answered.permitRetry(nodeId, version) : answered);
         return Refusal.SUPERSEDED.encode(latest);
     }
 
     private byte[] startGroup(Workspace workspace, long delayMicros, long timestampMicros) {
         return permit(
                 workspace,
-                new MetadataReceipt(version, effect, timestampMicros + delayMicros, List.of(), List.of()),
+                new MetadataReceipt(version, effect, timestampMicros + delayMicros, 0, List.of(), List.of()),
                 timestampMicros);
     }
 
@@ -144,7 +156,7 @@ record MetadataReceiptCommand(
                         .writeLong(version)
                         .writeByte(effect.ordinal())
                         .writeList(checkedOrigins, WriteReceipt::writeOrigin)
-                        .writeBoolean(areResponsesSent));
+                        .writeByte(responses.ordinal()));
     }
 
     private MetadataReceipt loadReceipt(Workspace workspace) {

@@ -11,6 +11,8 @@ final class RequestStamper {
     private final Request request;
     private final long timestamp;
     private @Nullable WriteOrigin pendingOrigin;
+    private long hash;
+    private boolean isRetry;
 
     RequestStamper(Environment environment, Request request) {
         this.environment = environment;
@@ -34,9 +36,11 @@ final class RequestStamper {
         }
         if (pendingOrigin == null) {
             pendingOrigin = origin;
+            isRetry = session.getExpectedRetries().isExpected(stamp.hash(), environment.clock());
+ hash = stamp.hash();
             environment.responseTracker().addPendingWrite(origin);
         }
-        return new StampedRequest(environment, request, stamp, preparedId);
+        return new StampedRequest(environment, request, stamp, preparedId, isRetry);
     }
 
     void recordResponse(boolean isUnprepared) {
@@ -44,6 +48,9 @@ final class RequestStamper {
             environment.responseTracker().removePendingWrite(pendingOrigin);
         }
         Session session = request.getSession();
+        if (isRetry) {
+            session.getExpectedRetries().removeRetry(hash);
+        }
         if (isUnprepared) {
             long nowMicros = environment.clock().getMonotonicMicros();
             Driver.getEntries(request.getMessage())

@@ -49,6 +49,7 @@ public final class Session {
     private final LowPriorityScheduler.Flow computationFlow = new LowPriorityScheduler.Flow();
     private final CostPredictor costPredictor = new CostPredictor();
     private final UnpreparedBatches unpreparedBatches = new UnpreparedBatches();
+    private final ExpectedRetries expectedRetries = new ExpectedRetries();
     private volatile Snapshot snapshot = new Snapshot(null, 0, StatementMessage.NO_TIMESTAMP);
     private volatile Driver driver = Driver.UNKNOWN;
     private volatile @Nullable Identity identity;
@@ -173,6 +174,10 @@ public final class Session {
 
     UnpreparedBatches getUnpreparedBatches() {
         return unpreparedBatches;
+    }
+
+    ExpectedRetries getExpectedRetries() {
+        return expectedRetries;
     }
 
     Responder getResponder() {

@@ -18,8 +18,9 @@ import org.jspecify.annotations.Nullable;
  * A client's write without a request ID.
  *
  * @param preparedId that of a statement of {@code request} that the driver can prepare again
+ * @param isRetry whether it probably follows a {@link ResendException}, so that the driver would not retry another
  */
-record StampedRequest(Environment environment, Request request, WriteStamp stamp, byte @Nullable [] preparedId)
+record StampedRequest(Environment environment, Request request, WriteStamp stamp, byte @Nullable [] preparedId, boolean isRetry)
         implements StampedFrame {
     private static final long PREPARATION_POLL_MILLIS = 2;
     private static final int MAX_PREPARATION_POLL_COUNT = 25;
@@ -71,7 +72,7 @@ record StampedRequest(Environment environment, Request request, WriteStamp stamp
     private void requestResend(long earlierTimestamp, int remainingPollCount) {
         Session session = request.getSession();
         boolean canPrepare =
-                preparedId != null && environment.preparationTracker().canPrepareAgain(session, preparedId);
+                preparedId != null && (isRetry || environment.preparationTracker().canPrepareAgain(session, preparedId));
         boolean isPrepared =
                 canPrepare && session.tryRequestPreparation(environment.clock().getMonotonicMicros());
         if (!isPrepared && canPrepare && remainingPollCount > 0) {
@@ -87,6 +88,9 @@ record StampedRequest(Environment environment, Request request, WriteStamp stamp
             LongConsumer exempt =
                     isPrepared ? session::setRefusedTimestampAtNextPreparation : session::setRefusedTimestamp;
             exempt.accept(mayHaveOtherClock ? earlierTimestamp : stamp.getTimestamp());
+        }
+        if (preparedId != null && !canPrepare) {
+            session.getExpectedRetries().addRetry(stamp.hash(), environment.clock());
         }
         // gocql resends any request after UNPREPARED, and none after another error.
         request.fail(

@@ -317,6 +317,33 @@ class ResentWriteTest {
     }
 
     @Test
+    void abandonedTruncationIsNotTakenForTheResendOfAnother() throws Exception {
+        connectDriver(JAVA);
+        applyWrite(TRUNCATE, 10);
+        applyWrite(SET_B, 20);
+        try (RawClient pooled = openConnection(1, JAVA, "client")) {
+            Runnable receiptDelivery = sendWithoutResult(pooled, TRUNCATE, 12);
+            assertThat(send(stalled, TRUNCATE, 11)).isInstanceOf(ReadTimeout.class);
+
+            receiptDelivery.run();
+
+            assertThat(pooled.receive().message).isInstanceOf(ReadTimeout.class);
+            assertThat(readValues()).containsExactly("b");
+        }
+    }
+
+    @Test
+    void resendOfATruncationIsNotRequestedWhileTheEarlierResponseMayBeInTransit() throws IOException {
+        connectDriver(JAVA);
+        applyWrite(TRUNCATE, 10);
+        long startNanos = System.nanoTime();
+
+        assertThat(send(stalled, TRUNCATE, 11)).isInstanceOf(ReadTimeout.class);
+
+        assertThat(System.nanoTime() - startNanos).isGreaterThanOrEqualTo(250_000_000);
+    }
+
+    @Test
     void resendsOfConcurrentTruncationsAllSucceed() throws Exception {
         connectDriver(JAVA);
         applyWrite(TRUNCATE, 10);
@@ -381,6 +408,20 @@ class ResentWriteTest {
                 .isInstanceOf(preparationCount == 1 ? Unprepared.class : ReadTimeout.class);
         assertThat(readValues()).containsExactly("b");
         assertThat(stalled.call(new Execute(id, createOptions(31)))).isInstanceOf(Result.class);
+    }
+
+    @Test
+    void retryOfAWriteThatWasPreparedTwiceGetsUnprepared() throws IOException {
+        connectDriver(JAVA);
+        prepareStatement(stalled, SET_A);
+        byte[] id = prepareStatement(stalled, SET_A);
+        applyPreparedWrite(healthy, SET_A, 10);
+        applyWrite(SET_B, 20);
+        assertThat(stalled.call(new Execute(id, createOptions(30)))).isInstanceOf(ReadTimeout.class);
+        applyPreparedWrite(healthy, SET_A, 31);
+        applyWrite(SET_B, 40);
+
+        assertThat(stalled.call(new Execute(id, createOptions(50)))).isInstanceOf(Unprepared.class);
     }
 
     @Test
