@@ -34,8 +34,9 @@ The metadata partition has 65,536 receipts, which replace each other.
 | Ask for the resend with `IS_BOOTSTRAPPING`, which no retry policy sees | The driver goes to the next node, where an abandoned copy could use the permission. |
 
 - **Tests.** `ResentWriteTest`: `lateCopyOfASchemaChangeErasesNothing` and those after it, up to `truncationThatLosesItsSchemaVersionToAnotherChangeApplies`.
-  On three real nodes, 2 to 64 threads truncated one table without an error.
+  On three real nodes, 2 to 64 threads truncated one table without an error. The tester's script lost no row in 88 trials on overloaded CPUs, too few to show the effect of the 250 ms.
 - **Cost.** One more round for each attempt, and a command tag. A statement of Java driver 4 or gocql that repeats one within a minute is sent twice, and takes about 350 ms.
   If the Java driver's retry policy ignores `ReadTimeout`, it fails with that error unless it is prepared. After a crash of the earlier one's coordinator, it gets one `WriteTimeout`.
 - **What remains.** As [for writes](W2-late-copy-of-a-write.md#what-remains), a response that was sent is taken as received, here after 250 ms. If threads of one client send the same statement concurrently and speculatively,
   an abandoned copy that reaches a node after that of another thread was refused there is taken for its resend.
+  Equal texts of gocql sessions at one address share a group even if their keyspaces differ, so an abandoned copy can pass while the other keyspace has a statement pending.

@@ -67,7 +67,8 @@ public final class MetadataGuard implements StoredValue.Guard {
         return delayMicros == 0
                 ? CompletableFuture.completedFuture(isPermitted)
                 : CompletableFuture.supplyAsync(
-                        () -> isPermitted, CompletableFuture.delayedExecutor(delayMicros, TimeUnit.MICROSECONDS, executor));
+                        () -> isPermitted,
+                        CompletableFuture.delayedExecutor(delayMicros, TimeUnit.MICROSECONDS, executor));
     }
 
     private CompletableFuture<Boolean> checkResponses(List<WriteOrigin> origins) {

@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
 record MetadataReceipt(
         long version,
         @Nullable Effect effect,
-        long startMicros, long answeredMicros,
+        long startMicros,
+        long answeredMicros,
         List<WriteOrigin> origins,
         List<Integer> retryNodeIds) {
     static final MetadataReceipt ABSENT = new MetadataReceipt(0, null, 0, 0, List.of(), List.of());
@@ -46,7 +47,8 @@ record MetadataReceipt(
     ByteWriter write(ByteWriter writer) {
         return writer.writeLong(version)
                 .writeNullable(effect, (target, value) -> target.writeByte(value.ordinal()))
-                .writeLong(startMicros).writeLong(answeredMicros)
+                .writeLong(startMicros)
+                .writeLong(answeredMicros)
                 .writeList(origins, WriteReceipt::writeOrigin)
                 .writeList(retryNodeIds, ByteWriter::writeInt);
     }
@@ -65,7 +67,9 @@ record MetadataReceipt(
     }
 
     MetadataReceipt recordAnswered(long timestampMicros) {
-        return answeredMicros == 0 ? new MetadataReceipt(version, effect, startMicros, timestampMicros, origins, retryNodeIds) : this;
+        return answeredMicros == 0
+                ? new MetadataReceipt(version, effect, startMicros, timestampMicros, origins, retryNodeIds)
+                : this;
     }
 
     /** Lets the next statement through {@code nodeId} start a group. None can join this one any more. */

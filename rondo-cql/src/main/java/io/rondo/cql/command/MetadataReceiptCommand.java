@@ -113,15 +113,22 @@ record MetadataReceiptCommand(
         }
         if (responses == Responses.POSSIBLY_LOST) {
             // The application's next attempt is compared with this one, and so is not refused for the same reason.
-            storeReceipt(workspace, isLatest ? receipt.withOrigins(List.of()).addOrigin(stamp.origin(), version, null) : receipt);
+            storeReceipt(
+                    workspace,
+                    isLatest ? receipt.withOrigins(List.of()).addOrigin(stamp.origin(), version, null) : receipt);
             return Refusal.UNANSWERED.encode(latest);
         }
-        if (isLatest && others.stream().allMatch(other -> other.connectionId() == stamp.origin().connectionId())) {
+        if (isLatest
+                && others.stream()
+                        .allMatch(
+                                other -> other.connectionId() == stamp.origin().connectionId())) {
             return startGroup(workspace, GROUP_DELAY_MICROS, timestampMicros);
         }
-        // A driver that got the request to resend before one of those responses would resend a copy, and then abandon it.
+        // A driver that got the request to resend before one of those responses would resend a copy, and then abandon
+        // it.
         MetadataReceipt answered = receipt.recordAnswered(timestampMicros);
-        long transitMicros = Math.min(answered.answeredMicros() - timestampMicros, 0) + WriteStamp.MAX_REORDERING_MICROS;
+        long transitMicros =
+                Math.min(answered.answeredMicros() - timestampMicros, 0) + WriteStamp.MAX_REORDERING_MICROS;
         if (responses == Responses.SENT && transitMicros > 0) {
             storeReceipt(workspace, answered);
             return Writers.releaseToArray(Verdict.IN_TRANSIT.startResult().writeLong(transitMicros));

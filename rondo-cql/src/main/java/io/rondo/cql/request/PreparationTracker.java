@@ -20,33 +20,45 @@ final class PreparationTracker {
      * @param isRepeated whether the application has prepared the statement twice
      * @param awaitedCount the {@code UNPREPARED} errors that no {@code PREPARE} has answered
      * @param requestMicros when the last of those was sent
+     * @param confirmedUntilMicros until when the driver is taken to have the text, because it has just answered one
      */
     private record History(
             WeakReference<@Nullable Session> connection,
             boolean isPrepared,
             boolean isRepeated,
             int awaitedCount,
-            long requestMicros) {
-        static final History EMPTY = new History(new WeakReference<>(null), false, false, 0, 0);
+            long requestMicros,
+            long confirmedUntilMicros) {
+        static final History EMPTY = new History(new WeakReference<>(null), false, false, 0, 0, Long.MIN_VALUE);
 
         History addRequest(long nowMicros) {
-            return new History(connection, isPrepared, isRepeated, countAwaited(nowMicros) + 1, nowMicros);
+            return new History(
+                    connection, isPrepared, isRepeated, countAwaited(nowMicros) + 1, nowMicros, confirmedUntilMicros);
         }
 
         History addPreparation(Session session, long nowMicros) {
             if (countAwaited(nowMicros) > 0) {
-                return new History(connection, true, isRepeated, awaitedCount - 1, requestMicros);
+                return new History(
+                        connection, true, isRepeated, awaitedCount - 1, requestMicros, nowMicros + CONFIRMATION_MICROS);
             }
             // After a reconnection, the driver prepares its statements again by itself.
             Session previous = connection.get();
             return new History(
-                    new WeakReference<>(session), true, isRepeated || (previous != null && !previous.isClosed()), 0, 0);
+                    new WeakReference<>(session),
+                    true,
+                    isRepeated || (previous != null && !previous.isClosed()),
+                    0,
+                    0,
+                    Long.MIN_VALUE);
         }
 
         private int countAwaited(long nowMicros) {
             return nowMicros - requestMicros > Session.PREPARATION_TIMEOUT_MICROS ? 0 : awaitedCount;
         }
     }
+
+    /** Covers the execution that follows a preparation. */
+    private static final long CONFIRMATION_MICROS = 250_000;
 
     private static final int MAX_HISTORY_COUNT = 50_000;
 
@@ -55,12 +67,14 @@ final class PreparationTracker {
             .maximumSize(MAX_HISTORY_COUNT)
             .build();
 
-    boolean canPrepareAgain(Session session, byte[] id) {
+    boolean canPrepareAgain(Session session, byte[] id, long nowMicros) {
         if (!isTracked(session)) {
             return true;
         }
         History history = histories.getIfPresent(new Key(session.getDriver().clientId(), PreparedStatement.Key.of(id)));
-        return history != null && history.isPrepared() && !history.isRepeated();
+        return history != null
+                && history.isPrepared()
+                && (!history.isRepeated() || nowMicros < history.confirmedUntilMicros());
     }
 
     void recordUnprepared(Session session, byte @Nullable [] id, long nowMicros) {

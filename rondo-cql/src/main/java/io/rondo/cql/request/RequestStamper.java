@@ -37,7 +37,7 @@ final class RequestStamper {
         if (pendingOrigin == null) {
             pendingOrigin = origin;
             isRetry = session.getExpectedRetries().isExpected(stamp.hash(), environment.clock());
- hash = stamp.hash();
+            hash = stamp.hash();
             environment.responseTracker().addPendingWrite(origin);
         }
         return new StampedRequest(environment, request, stamp, preparedId, isRetry);

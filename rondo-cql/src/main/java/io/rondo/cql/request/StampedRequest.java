@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  * @param preparedId that of a statement of {@code request} that the driver can prepare again
  * @param isRetry whether it probably follows a {@link ResendException}, so that the driver would not retry another
  */
-record StampedRequest(Environment environment, Request request, WriteStamp stamp, byte @Nullable [] preparedId, boolean isRetry)
+record StampedRequest(
+        Environment environment, Request request, WriteStamp stamp, byte @Nullable [] preparedId, boolean isRetry)
         implements StampedFrame {
     private static final long PREPARATION_POLL_MILLIS = 2;
     private static final int MAX_PREPARATION_POLL_COUNT = 25;
@@ -71,10 +72,10 @@ record StampedRequest(Environment environment, Request request, WriteStamp stamp
     /** Waits briefly to send {@code UNPREPARED}, because the driver does not retry a {@link ResendException} after another retry. */
     private void requestResend(long earlierTimestamp, int remainingPollCount) {
         Session session = request.getSession();
-        boolean canPrepare =
-                preparedId != null && (isRetry || environment.preparationTracker().canPrepareAgain(session, preparedId));
-        boolean isPrepared =
-                canPrepare && session.tryRequestPreparation(environment.clock().getMonotonicMicros());
+        long nowMicros = environment.clock().getMonotonicMicros();
+        boolean canPrepare = preparedId != null
+                && (isRetry || environment.preparationTracker().canPrepareAgain(session, preparedId, nowMicros));
+        boolean isPrepared = canPrepare && session.tryRequestPreparation(nowMicros);
         if (!isPrepared && canPrepare && remainingPollCount > 0) {
             CompletableFuture.delayedExecutor(PREPARATION_POLL_MILLIS, TimeUnit.MILLISECONDS, environment.executor())
                     .execute(() -> requestResend(earlierTimestamp, remainingPollCount - 1));

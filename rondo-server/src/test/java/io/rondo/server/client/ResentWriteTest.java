@@ -418,6 +418,8 @@ class ResentWriteTest {
         applyPreparedWrite(healthy, SET_A, 10);
         applyWrite(SET_B, 20);
         assertThat(stalled.call(new Execute(id, createOptions(30)))).isInstanceOf(ReadTimeout.class);
+        // The expectation of the retry must not expire on a loaded machine.
+        cluster.monotonicOffsetMicros.addAndGet(-60_000_000);
         applyPreparedWrite(healthy, SET_A, 31);
         applyWrite(SET_B, 40);
 
