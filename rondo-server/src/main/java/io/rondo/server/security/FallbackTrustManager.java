@@ -24,7 +24,7 @@ import javax.net.ssl.X509ExtendedTrustManager;
 /** Accepts a certificate that passes all of the JDK's checks, either by the wall clock or by a fallback clock. */
 final class FallbackTrustManager extends X509ExtendedTrustManager {
     private static final Pattern CERTIFICATE_PATTERN =
-            Pattern.compile("BEGIN\\s[^-\\r\\n]*CERTIFICATE[^-\\r\\n]*-+([^-]+)-+END");
+            Pattern.compile("BEGIN\\s[^-\\r\\n]*CERTIFICATE[^-\\r\\n]*-+([A-Za-z0-9+/=\\s]+)-+END");
 
     @FunctionalInterface
     private interface Check {
