@@ -237,6 +237,25 @@ class CalendarTimeTest {
                 .isCloseTo(cluster.getTrueMicros(), within(HOUR));
     }
 
+    @ParameterizedTest
+    @CsvSource({"false", "true"})
+    void outweighedJumpOfTwoZonesStaysOutweighedAfterAllRestart(boolean startsRightZoneLast) {
+        startWithLag(HOUR);
+        cluster.getNode(1).skewMicros = 24 * HOUR;
+        cluster.getNode(2).skewMicros = 24 * HOUR;
+        cluster.events.runFor(10 * SECOND);
+        assertCalendarIsTrue();
+
+        cluster.nodes.forEach(FakeNode::losePower);
+        for (FakeNode node : cluster.nodes) {
+            node.start();
+            cluster.events.runFor(startsRightZoneLast ? 10 * SECOND : 0);
+        }
+        cluster.events.runFor(30 * SECOND);
+
+        assertCalendarIsTrue();
+    }
+
     @Test
     void certificateDateCountsAnOutage() {
         startWithLag(0);

@@ -87,11 +87,13 @@ class CertificateAuthorityTest {
     @Test
     void authorityThatIsCommentedOutIsNotLoaded(@TempDir Path directory) throws Exception {
         Path node = directory.resolve("node");
-        CertificateAuthority.open(directory.resolve("authority")).issue(node, "node", Set.of("127.0.0.1"), Duration.ofDays(1));
+        CertificateAuthority.open(directory.resolve("authority"))
+                .issue(node, "node", Set.of("127.0.0.1"), Duration.ofDays(1));
         Path file = node.resolve(TlsContexts.AUTHORITY_FILE);
         Files.writeString(file, Files.readString(file).replaceAll("(?m)^", "# "));
 
-        assertThat(catchThrowable(() -> TlsContexts.loadClientContext(node))).hasMessageContaining("has no certificate");
+        assertThat(catchThrowable(() -> TlsContexts.loadClientContext(node)))
+                .hasMessageContaining("has no certificate");
     }
 
     private static TlsContexts loadExpiredContexts(Path authority, String name, int lagDays) throws Exception {
