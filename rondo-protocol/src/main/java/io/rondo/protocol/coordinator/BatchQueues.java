@@ -1,5 +1,8 @@
 package io.rondo.protocol.coordinator;
 
+import org.jspecify.annotations.Nullable;
+import io.rondo.protocol.runtime.RoundTrips;
+import io.rondo.protocol.ring.Shards;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.List;
@@ -12,10 +15,16 @@ import java.util.stream.Stream;
  */
 final class BatchQueues {
     /** Bounds the batches in flight while a burst has not yet connected its tokens. Further groups of tokens share a queue. */
-    private static final int QUEUE_COUNT = 8;
+    private static final int SHARED_QUEUE_COUNT = 8;
+
+    /** The further queues serve replica sets that are much faster or slower than those of all earlier ones. */
+    private static final int QUEUE_COUNT = SHARED_QUEUE_COUNT + 3;
+
+    private static final int MAX_TIMEOUT_RATIO = 4;
 
     private static final int NO_QUEUE = Integer.MAX_VALUE;
 
+    private final RoundTrips roundTrips;
     private final List<CommandQueue> queues;
 
     /** For each token, the commands in {@link #queues} and the extended claims. */
@@ -27,7 +36,11 @@ final class BatchQueues {
     /** For each queue, the number of its entries in {@link #queueIndexes}. */
     private final int[] tokenCounts = new int[QUEUE_COUNT];
 
+    /** For each queue, the slowest replica set of its last command. */
+    private final @Nullable Shards[] lastShards = new Shards[QUEUE_COUNT];
+
     BatchQueues(Batcher batcher) {
+        roundTrips = batcher.roundTrips;
         queues = Stream.generate(() -> new CommandQueue(batcher, 0, true))
                 .limit(QUEUE_COUNT)
                 .toList();
@@ -47,7 +60,7 @@ final class BatchQueues {
     }
 
     boolean hasUnusedQueue() {
-        return IntStream.of(tokenCounts).anyMatch(tokenCount -> tokenCount == 0);
+        return IntStream.of(tokenCounts).limit(SHARED_QUEUE_COUNT).anyMatch(tokenCount -> tokenCount == 0);
     }
 
     boolean containsQueue(CommandQueue queue) {
@@ -59,9 +72,10 @@ final class BatchQueues {
     }
 
     /** Claims the tokens of {@code request}. The caller releases them when the request leaves its queue. */
-    void addRequest(Request request) {
+    void addRequest(Request request, Shards slowestShards) {
         long[] tokens = request.command.getTokens();
-        int queueIndex = selectQueueIndex(tokens);
+        int queueIndex = selectQueueIndex(tokens, slowestShards);
+        lastShards[queueIndex] = slowestShards;
         addClaims(tokens);
         for (long token : tokens) {
             tokenCounts[queueIndex]++;
@@ -85,19 +99,34 @@ final class BatchQueues {
         }
     }
 
-    /** The lowest index of a queue that has one of {@code tokens}, or else that of the queue with the fewest tokens. */
-    private int selectQueueIndex(long[] tokens) {
+    /** The lowest index of a queue that has one of {@code tokens}, or else that of the compatible queue with the fewest tokens. */
+    private int selectQueueIndex(long[] tokens, Shards shards) {
         int queueIndex = NO_QUEUE;
         for (long token : tokens) {
             queueIndex = Math.min(queueIndex, queueIndexes.get(token));
         }
-        if (queueIndex == NO_QUEUE) {
-            queueIndex = 0;
-            for (int index = 1; index < QUEUE_COUNT; index++) {
-                queueIndex = tokenCounts[index] < tokenCounts[queueIndex] ? index : queueIndex;
+        if (queueIndex != NO_QUEUE) {
+            return queueIndex;
+        }
+        long timeoutMicros = roundTrips.getTimeoutMicros(shards);
+        for (int index = 0; index < QUEUE_COUNT && (index < SHARED_QUEUE_COUNT || queueIndex == NO_QUEUE); index++) {
+            if ((queueIndex == NO_QUEUE || tokenCounts[index] < tokenCounts[queueIndex])
+                    && isCompatible(index, timeoutMicros)) {
+                queueIndex = index;
             }
         }
-        return queueIndex;
+        return queueIndex == NO_QUEUE ? 0 : queueIndex;
+    }
+
+    /** Whether a queue is unused, or its replicas are about as fast as those with {@code timeoutMicros}. */
+    private boolean isCompatible(int queueIndex, long timeoutMicros) {
+        Shards shards = lastShards[queueIndex];
+        if (shards == null || tokenCounts[queueIndex] == 0) {
+            return true;
+        }
+        long queueTimeoutMicros = roundTrips.getTimeoutMicros(shards);
+        return queueTimeoutMicros <= MAX_TIMEOUT_RATIO * timeoutMicros
+                && timeoutMicros <= MAX_TIMEOUT_RATIO * queueTimeoutMicros;
     }
 
     private void decrementTokenCount(int queueIndex) {

@@ -253,7 +253,7 @@ final class ConflictScheduler {
 
     private void batchRequest(Request request) {
         batcher.observer.countEvent(Event.COMMAND_BATCHED);
-        batchQueues.addRequest(request);
+        batchQueues.addRequest(request, findSlowestShards(request.command.getTokens()));
     }
 
     /** Waiting for a batch would not help, because the next one follows it. */

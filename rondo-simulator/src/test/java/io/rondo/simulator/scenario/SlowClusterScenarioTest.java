@@ -131,6 +131,22 @@ class SlowClusterScenarioTest {
     }
 
     @Test
+    void batchesOfASlowReplicaSetDelayNoBatchOfAnother() {
+        delayMajorityOfRangeA();
+        for (int index = 0; index < 200; index++) {
+            scenario.append(7, TOKEN_A + 2L * (index / 10), TOKEN_A + 2L * (index / 10) + 1);
+        }
+        scenario.runFor(MILLISECOND);
+
+        List<Operation> writes = IntStream.range(0, 10)
+                .mapToObj(_ -> scenario.append(7, TOKEN_B, TOKEN_B + 1))
+                .toList();
+        scenario.runFor(100 * MILLISECOND);
+
+        assertThat(writes).allMatch(Operation::isSuccessful);
+    }
+
+    @Test
     void windowGrowsWithTheDistanceOfTheMajority() {
         delayMajorityOfRangeA();
         for (int index = 0; index < 80; index++) {
