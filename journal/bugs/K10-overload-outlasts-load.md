@@ -16,3 +16,6 @@ Extending the timeouts of every peer gave 236. It was not kept, because it delay
 **Cost.** Just after such delays, the loss of a majority is detected up to 2 s later. The return of a peer after a short silence is noticed up to 250 ms later.
 
 **Test.** `SlowClusterScenarioTest.pingsToAPeerWithALongQueueBackOff`. `SaturationScenarioTest.overloadOfManyCoordinatorsEndsWithItsLoad` allows no `UNAVAILABLE`; its other assertion is expected to fail.
+
+**Tried since.** A smaller `CommandWindow` does not end it. On two seeds, 49 and 47 of the test's 50 later trades fail, and still 25 and 25 with a window of 2, because commands stop counting once they are overdue or batched.
+A fix would have to limit the work in flight across all coordinators, before any of them has measured the overload.

@@ -45,6 +45,32 @@ Not kept: a second transaction for commands that have waited for 500 ms, togethe
 
 **Test.** `SlowClusterScenarioTest` and `RequestWindowTest`. **Cost.** More transactions can commit behind a [stuck one](K11-stuck-transaction.md) within its first timeout.
 
+## Third attempt
+
+Six warm nodes carry 130% of this load with a mean latency below 100 ms, so the failures are those of cold nodes (K20). They came in the 2 to 4 s after the joiners got their first clients.
+A joiner's loops then spent half of their time interpreting and linking code. A cold cluster's loops took a quarter more processor time than in 0.4.0, with a flat profile.
+
+| Cause | Fix |
+|---|---|
+| The scrub, at the 100 ms of `verify`, took a seventh of the processor time. | `ScrubPacer` skips up to nine intervals in ten while a loop stalls. |
+| A node that had not yet seen a group's contention started single commands, which lengthened the chain. | Under a light load on slow replicas, commands take a batch queue from the start. In the simulator, 22 and 24 failures of 400 became none. |
+
+Single runs of `resize`, on a machine whose speed varied by more than the variants:
+
+| Variant | Unserved | Highest p90 of 2 s over several partitions, ms |
+|---|---|---|
+| 0.4.0; two runs were profiled, and one has no p90 | 0 in all five | 724, 711, 945, 694 |
+| With `ScrubPacer` alone; three runs were profiled or traced | 166, 22, 65, 0, 1, 39, 14 | 1,808, 1,438, 1,570, 907, 1,046, 1,429, 1,093 |
+| Batching every command on slow replicas. Not kept: commands without conflicts would wait for each other. | 0, 0, 0, 0 | 424, 757, 350, 861 |
+| Batching at the first conflict | 0 | 865 |
+| That, or an unused queue (chosen) | 0, 6, 1 | 755, 1,157, 919 |
+| [A warm-up on four engines in memory](../patches/engine-warm-up.patch). Not kept: each start took 1 to 1.6 s more processor time. | 0, 0 | 827, 736 |
+
+Switching off deferred votes, the separation of replica sets, most pings or the pacing of iterations made no difference beyond the noise.
+
+**Test.** `ScrubPacerTest`, which does not cover its use in `EngineGroup`, and `SlowClusterScenarioTest.tradesWithinNewGroupsOfTokensAllSucceed`.
+**Cost.** On a loop that is always short of processor time, a scrub pass takes ten times as long. Batches form sooner, and a [stuck one](K11-stuck-transaction.md) blocks all its tokens.
+
 ## Still open
 
 Unserved requests in every alternation, with seed 2 on 3 cores of a busy machine. Bold runs failed `AVAILABILITY`. **They do not show parity with 0.4.0.**
@@ -55,9 +81,9 @@ Unserved requests in every alternation, with seed 2 on 3 cores of a busy machine
 | 0.4.0, in turn on the same cores | 0, 0, 0 | 0, 1, 61 | 0, 0, 0 | 0, 0, 0 |
 | About `75af8f94` | **207**, **1,583**, **956** | 71, **671**, 265 | 0, 0, **76** | 0, 0, 0 |
 | 0.4.0, at the same time on other cores | 21, 0, 1 | 0, 0, 44 | 0, 7, 0 | 0, 4, 0 |
+| With `ScrubPacer`; then 0.4.0 | 34; 40 | 166; 0 | 3; 0 | 0; 0 |
+| About `632c8918` | 0, 0, 6 | 0, 86, 0 | 0, 0, 0 | 0, 0, 0 |
+| 0.4.0, in turn on the same cores | 1, 0, 0 | 0, 0, 0 | 0, 0, 0 | 0, 0, 0 |
 
-The later build is worse, and the commits between were not bisected. Without the second fix of [K10](K10-overload-outlasts-load.md), a profiled `resize` left 1,895 unserved. Its journal thread took 18 times the
-earlier CPU time, but one pair of runs without and with `6304f739` gave 152 and 233, which decides nothing.
-
-A chain still has a transaction of each node, and each takes two messages. A cold node (K20) delays every chain that it coordinates; its profile has no single cause.
-`SlowClusterScenarioTest` has a test for each, which is expected to fail.
+A chain still has a transaction of each node, and each takes two messages. A cold node delays every chain that it coordinates. `SlowClusterScenarioTest` has a test for each, which is expected to fail.
+Left to try: the warm-up for joiners alone, and merging the queues of a group at once instead of token by token.

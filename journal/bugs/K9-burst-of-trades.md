@@ -34,10 +34,23 @@ Six nodes of one loop on 4 CPUs, with 4,500 trades a second among 1,000 players,
 
 With the window, the p99 was normal within 2 s of the generator's return.
 
+Later builds failed that burst again, on a busier machine. Its waits marked tokens as contended, by a rule of [K16](K16-saturated-cpus.md), and eight blocked commands in each of six coordinators allow long chains. That is inferred
+from the variants, not traced. Each row is three bursts on one cluster, the first of them soon after its start:
+
+| Build | Errors |
+|---|---|
+| Before | 8,430, 1,719, 317 |
+| With the early batches of K16 | 41,224, 0, 14,767 |
+| And both rules of K16 are off for one request timeout after a backlog of 32 | 58,202, 1,428, 0 |
+| And four blocked commands stop further ones, not eight (chosen) | 0, 0, 0 |
+
+`allWritesSucceedAfterALargeBurst` had failed on 2 of the seeds 1 to 100. At about `632c8918` it passes on all of them, with 300 and with 1,000 tokens. Its margin is small: that burst takes about 1.8 s, and requests may wait for 2 s.
+
+**Test.** `CommandWindowScenarioTest.fourConflictsCloseTheWindow` and `SlowClusterScenarioTest.waitShorterThanATimeoutMarksNothingAfterABurst`.
+**Cost.** With conflicts, a loop has about 30% fewer single commands in flight, which lowers its rate on long links. That is calculated, not measured.
+
 ## Still open
 
-At `792dea5d`, `allWritesSucceedAfterALargeBurst` passed on 98 of the seeds 1 to 100. Seeds 81 and 88 got `CONTENTION` with 1,000 tokens: that burst takes about 1.8 s, and requests may wait for 2 s.
-
-A burst far beyond capacity fails later writes for longer than a request timeout: `SaturationScenarioTest.burstOnSixNodesDrainsWithinOneRequestTimeout` is expected to fail. A window of 32 removes only a quarter of those failures.
+A burst far beyond capacity fails later writes for longer than a request timeout: `SaturationScenarioTest.burstOnSixNodesDrainsWithinOneRequestTimeout` is expected to fail. Of its 50 writes, 29 and 27 fail on two seeds, and 4 and 4 with a window of 2.
 
 On the same six nodes, 6,000 clients of 900 players still end in large batches, with 83 to 8,336 errors in 4 s. One queue, larger batches and no deferred votes gave 0 to 6,822, which decides nothing.

@@ -8,4 +8,12 @@
   then drained in 1.94 to 2.06 s instead of 1.73 to 1.79 s. A command now overtakes only those of sets with more than twice its timeout, which gave 1.80 to 1.84 s.
 - **Cost.** A set that is less than twice as slow as another still delays it. Each set in use has at least one command in flight, so a large cluster exceeds the window.
 - **Tests.** `SlowClusterScenarioTest`: `slowReplicaSetDelaysNoTransactionOfAnother`, `conflictsOnASlowReplicaSetDelayNoTransactionOfAnother` and `windowGrowsWithTheDistanceOfTheMajority`. All three fail without the fix.
-  `CommandWindowScenarioTest.commandDoesNotOvertakeTheBacklogOfAnEquallyFastReplicaSet` fails with the first version. The tester's case was not repeated on real nodes.
+  `CommandWindowScenarioTest.commandDoesNotOvertakeTheBacklogOfAnEquallyFastReplicaSet` fails with the first version. The first tester's case was not repeated on real nodes.
+
+## Batch queues
+
+- **Found by** a second tester (a model). With disks 500 ms slower on two of six nodes, up to 34% of the contended batches on the healthy replica set got `Overloaded`.
+- **Cause.** Groups of tokens on both sets shared the eight `BatchQueues`, each with one transaction in flight.
+- **Fix.** A new group takes only a queue that is unused, or whose timeout is within a factor of four of its own. In one run of the tester's script, all 1,050 requests on the healthy set succeeded during the fault, with a p90 below 50 ms.
+- **Test.** `SlowClusterScenarioTest.batchesOfASlowReplicaSetDelayNoBatchOfAnother`.
+- **Limit.** Groups that already share a queue when one of them slows down stay there until their claims end.

@@ -1,13 +1,13 @@
 package io.rondo.protocol.coordinator;
 
-import org.jspecify.annotations.Nullable;
-import io.rondo.protocol.runtime.RoundTrips;
 import io.rondo.protocol.ring.Shards;
+import io.rondo.protocol.runtime.RoundTrips;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The queues of contended multi-token commands. Commands that are connected by shared tokens converge in one queue. Unconnected
