@@ -47,7 +47,7 @@ public record Driver(String name, String clientId, String clientAddress) {
     @Nullable
     WriteStamp findStamp(Message message, WriteOrigin origin, long refusedTimestamp, boolean isPrepared) {
         long timestamp = origin.timestamp();
-        Renewal renewal = getRenewal(message, isPrepared);
+        Renewal renewal = getRenewal(isPrepared);
         if (timestamp == StatementMessage.NO_TIMESTAMP
                 || timestamp == refusedTimestamp
                 || (renewal != Renewal.RARE && isFarLower(timestamp, refusedTimestamp))) {
@@ -96,11 +96,11 @@ public record Driver(String name, String clientId, String clientAddress) {
 
     /**
      * Version 4 of the Java driver and gocql generate a timestamp for each copy. Version 3 sends no client ID, nor does gocql,
-     * which resends even an unprepared request after {@code UNPREPARED}, and a batch even if it no longer waits for it.
+     * which resends even an unprepared request after {@code UNPREPARED}.
      */
-    private Renewal getRenewal(Message message, boolean isPrepared) {
+    private Renewal getRenewal(boolean isPrepared) {
         if (isGocql()) {
-            return message instanceof BatchMessage ? Renewal.ALWAYS : Renewal.ALWAYS_PREPARED;
+            return Renewal.ALWAYS_PREPARED;
         }
         if (isJava() && !clientId.isEmpty()) {
             return isPrepared ? Renewal.ALWAYS_PREPARED : Renewal.ALWAYS;

@@ -23,6 +23,12 @@ final class RequestStamper {
                 request.getSession().getUnpreparedBatches().takeFirstTimestamp(batch);
             default -> StatementMessage.NO_TIMESTAMP;
         };
+        if (timestamp != StatementMessage.NO_TIMESTAMP
+                && request.getSession().getDriver().isGocql()) {
+            request.getSession()
+                    .getFrameDelays()
+                    .recordFrame(timestamp, environment.clock().getMonotonicMicros());
+        }
     }
 
     @Nullable

@@ -49,6 +49,7 @@ public final class Session {
     private final LowPriorityScheduler.Flow computationFlow = new LowPriorityScheduler.Flow();
     private final CostPredictor costPredictor = new CostPredictor();
     private final UnpreparedBatches unpreparedBatches = new UnpreparedBatches();
+    private final FrameDelays frameDelays = new FrameDelays();
     private final ExpectedRetries expectedRetries = new ExpectedRetries();
     private volatile Snapshot snapshot = new Snapshot(null, 0, StatementMessage.NO_TIMESTAMP);
     private volatile Driver driver = Driver.UNKNOWN;
@@ -170,6 +171,10 @@ public final class Session {
     /** The predictor for batches, and for statements whose plan is not kept. */
     CostPredictor getCostPredictor() {
         return costPredictor;
+    }
+
+    FrameDelays getFrameDelays() {
+        return frameDelays;
     }
 
     UnpreparedBatches getUnpreparedBatches() {

@@ -57,9 +57,7 @@ record StampedRequest(
     @Override
     public void requestResend(long earlierTimestamp) {
         // After UNPREPARED, gocql resends even a batch that it has abandoned. No copy of one has an equal timestamp.
-        if (request.getSession().getDriver().isGocql()
-                && stamp.renewal() == Renewal.ALWAYS
-                && stamp.getTimestamp() != earlierTimestamp) {
+        if (isLateBatchOfGocql() && stamp.getTimestamp() != earlierTimestamp) {
             if (stamp.getTimestamp() < earlierTimestamp) {
                 request.getSession().setRefusedTimestamp(stamp.getTimestamp());
             }
@@ -67,6 +65,17 @@ record StampedRequest(
         } else {
             requestResend(earlierTimestamp, MAX_PREPARATION_POLL_COUNT);
         }
+    }
+
+    private boolean isLateBatchOfGocql() {
+        Session session = request.getSession();
+        return request.getMessage() instanceof BatchMessage
+                && session.getDriver().isGocql()
+                && session.getFrameDelays()
+                                .getDelayMicros(
+                                        stamp.getTimestamp(),
+                                        environment.clock().getMonotonicMicros())
+                        > WriteStamp.MAX_REORDERING_MICROS;
     }
 
     /** Waits briefly to send {@code UNPREPARED}, because the driver does not retry a {@link ResendException} after another retry. */

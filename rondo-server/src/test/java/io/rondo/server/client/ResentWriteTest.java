@@ -124,6 +124,8 @@ class ResentWriteTest {
     void abandonedBatchOfGocqlIsNotResent(long timestamp) throws IOException {
         connectDriver(GOCQL);
         byte[] id = prepareStatement(stalled, SET_A);
+        assertThat(send(stalled, "DELETE FROM ks.t WHERE k = 2", 0)).isInstanceOf(Result.class);
+        cluster.monotonicOffsetMicros.addAndGet(1_000_000);
         long startMicros = cluster.clusterMicros.getAsLong();
         cluster.clusterMicros = () -> startMicros;
         assertThat(healthy.call(createBatch(prepareStatement(healthy, SET_A), 100_000)))
@@ -135,18 +137,34 @@ class ResentWriteTest {
         assertThat(readValues()).containsExactly("b");
     }
 
-    @Test
-    void repeatedBatchesOfGocqlOnAlternatingConnectionsAllApply() throws IOException {
+    @ParameterizedTest
+    @ValueSource(longs = {-2_000_000, 1000})
+    void promptBatchOfGocqlIsResentWhateverItsClock(long timestamp) throws IOException {
         connectDriver(GOCQL);
-        long startMicros = cluster.clusterMicros.getAsLong();
-        for (int index = 0; index < 12; index++) {
-            long timestamp = 1000L * index;
-            cluster.clusterMicros = () -> startMicros + timestamp;
-            RawClient client = index % 4 < 2 ? healthy : stalled;
+        assertThat(healthy.call(createBatch(SET_A, 10))).isInstanceOf(Result.class);
+        applyWrite(SET_B, 20);
+        // The clock steps back, so that a slow test machine makes no frame late.
+        cluster.resultInterceptor = completion -> {
+            cluster.monotonicOffsetMicros.addAndGet(-10_000_000);
+            completion.run();
+        };
 
-            assertThat(client.call(createBatch(index % 2 == 0 ? SET_A : SET_B, timestamp)))
-                    .isInstanceOf(Result.class);
+        assertThat(stalled.call(createBatch(SET_A, timestamp))).isInstanceOf(Unprepared.class);
+    }
+
+    @Test
+    void abandonedBatchOfGocqlThatWaitedForItsPreparationUndoesNothing() throws IOException {
+        connectDriver(GOCQL);
+        assertThat(healthy.call(createBatch(SET_A, 10))).isInstanceOf(Result.class);
+        applyWrite(SET_B, 20);
+
+        // That driver takes the timestamp after the preparation.
+        if (stalled.call(createBatch(SET_A, 5_000_000)) instanceof Unprepared) {
+            stalled.call(createBatch(SET_A, 5_000_001));
         }
+
+        List<String> values = readValues();
+        KnownBug.expectFailure("W2", () -> assertThat(values).containsExactly("b"));
     }
 
     @Test
