@@ -7,9 +7,8 @@
 - **Test.** `CalendarTimeTest.zoneThatWasCutOffOutweighsTwoZonesThatJumpedMeanwhile`.
 - **Restarts during the partition** lost that state. It is now in `membership/calendar`. A node that starts with a wrong clock has seen no jump, so its choice among some of the zones
   is provisional too: its pongs say so, and it yields to a peer's verified time. Tests: `jumpDuringAPartitionIsUndoneAfterRestarts`, `zonesThatStartedWithWrongClocksFollowTheZoneThatWasCutOff`.
-- **A restart of all nodes** also forgot a jump that one zone had outweighed without any partition. A tester (a model) showed it. The offsets of such zones are now in `membership/outweighed-zones`.
-  If they are unchanged and no peer has a verified time, a starting node follows the same zone as before. So a restart no longer overrules one wrong zone that two corrected ones disagree with.
-  Test: `outweighedJumpOfTwoZonesStaysOutweighedAfterAllRestart`.
+- **Open: a restart of all nodes** forgets a jump that one zone had outweighed without any partition, as a tester (a model) showed. `outweighedJumpOfTwoZonesStaysOutweighedAfterAllRestart` is expected to fail.
+  [A patch](../patches/outweighed-zones.patch) saved the offsets between the zones. It passed that test, but real nodes still followed the two wrong zones, in one run. The cause was not found, and the patch was undone.
 - **Tried and undone.** Letting a starting node choose despite a peer's provisional time made it keep its own wrong clock (`zoneThatStartsLastFollowsTheProvisionalCalendar`).
 - **Impossible during the partition.** Either the two zones have become a day fast, or all three were a day slow and these two have been corrected. They see the same in both
   cases, and P4 requires opposite answers. `twoZonesIgnoreTheirJumpWhileTheThirdIsCutOff` is expected to fail. Likewise, if the clocks jump while their nodes are stopped and the third zone

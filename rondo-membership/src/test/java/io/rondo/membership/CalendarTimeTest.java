@@ -253,7 +253,7 @@ class CalendarTimeTest {
         }
         cluster.events.runFor(30 * SECOND);
 
-        assertCalendarIsTrue();
+        KnownBug.expectFailure("W63", this::assertCalendarIsTrue);
     }
 
     @Test

@@ -17,7 +17,6 @@ final class CalendarEstimator {
     private final ClusterClock clock;
     private final Samples samples;
     private final FormerCalendars formerCalendars;
-    private final OutweighedZones outweighedZones;
 
     /** Whether calendar time was taken from the peers, and so may follow a jump that this node has not seen. */
     private boolean isFromPeers = true;
@@ -34,7 +33,6 @@ final class CalendarEstimator {
         this.clock = context.clock;
         this.samples = samples;
         this.formerCalendars = new FormerCalendars(context);
-        this.outweighedZones = new OutweighedZones(context);
     }
 
     /** Takes the median of the zones. A zone that has not jumped outweighs any number of zones that have. */
@@ -66,9 +64,6 @@ final class CalendarEstimator {
             clock.setMedianWallOrigin(Samples.selectMedian(zones, Long.MIN_VALUE));
             clock.setCalendarEstablished(isEstablished);
             formerCalendars.saveIfChanged();
-            if (coversAllZones && isVerified) {
-                outweighedZones.saveIfChanged(zones);
-            }
             checkWallClock();
         }
     }
@@ -121,11 +116,6 @@ final class CalendarEstimator {
         if (!voters.isEmpty()) {
             isFromPeers = false;
             return voters;
-        }
-        OptionalLong minorityOriginMicros = outweighedZones.findMinorityOrigin(zones);
-        if (minorityOriginMicros.isPresent() && zones.stream().noneMatch(origin -> isCalendarOfPeer(origin, false))) {
-            isFromPeers = false;
-            return selectAgreeing(zones, minorityOriginMicros.getAsLong());
         }
         return selectByPeers(zones);
     }
