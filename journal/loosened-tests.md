@@ -48,4 +48,6 @@ These are the changes from `84bc89f7` to `65c5c06f`.
 | Change | Check | Verdict |
 |---|---|---|
 | `ClientSlowStartTest` models a node with a latency of 200 ms, not 20. | Two tests would fail at the old input. | **Weaker**, as the cost of [K22](bugs/K22-slow-start-refuses-pinned-clients.md): a node that is ten times slower than its peers now gets its whole share. The tests pin neither the initial limit nor the margin. |
+| `DamagedRowsIT` sends no request through the rebuilt node. | Read | **Weaker**, and justified: the cold node's `Overloaded` is K20. The check of a single winner through that node is lost too. |
+| Two Python updates of a counter in one microsecond need a third in between to both apply. | Read | **Weaker**, as the cost of [W64](bugs/W64-resent-counter-update.md). |
 | `LossRulesTest` checks one range. | Read | Justified: the others now continue empty. |
