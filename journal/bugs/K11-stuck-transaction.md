@@ -9,7 +9,7 @@
 | Those of a transaction that has committed behind it | Open. |
 
 **Cause of the last.** `VoteDeferral` lets a batch pass until the token is late, defers on at most 16 tokens, and never defers an `Accept`.
-Deferring the votes on batches and behind chains too was tried in the simulator, and not kept: on slow links and with no fault, 58 and 61 of the 400 trades of
+Deferring the votes on batches and behind chains too makes the test below pass, but was not kept: on simulated slow links and with no fault, 58 and 61 of the 400 trades of
 `tradesWithinNewGroupsOfTokensAllSucceed` then fail instead of none. [Earlier runs](../admission.md#blocked-tokens) show that deferring every vote still leaves blocked tokens, and that unlimited deferral keeps a burst from draining.
 
 **Test.** `BatchQueueScenarioTest.stuckBatchBlocksOnlyTokensOfCommandsThatNeedTheLostRange`, which is expected to fail.

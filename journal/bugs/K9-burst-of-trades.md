@@ -43,8 +43,11 @@ from the variants, not traced. Each row is three bursts on one cluster, the firs
 | With the early batches of K16 | 41,224, 0, 14,767 |
 | And both rules of K16 are off for one request timeout after a backlog of 32 | 58,202, 1,428, 0 |
 | And four blocked commands stop further ones, not eight (chosen) | 0, 0, 0 |
+| The same at `1b9ce2c0`, with [U33](U33-slow-replica-set-fills-the-window.md)'s further queues | 65,423, 1,718, 0 |
 
-`allWritesSucceedAfterALargeBurst` had failed on 2 of the seeds 1 to 100. At about `632c8918` it passes on all of them, with 300 and with 1,000 tokens. Its margin is small: that burst takes about 1.8 s, and requests may wait for 2 s.
+**So the burst does not drain reliably**, and these runs do not separate the variants from the noise. The three worst runs were failing from their first measured second, and the last of them served almost nothing for 15 s.
+
+`allWritesSucceedAfterALargeBurst` had failed on 2 of the seeds 1 to 100. At about `632c8918` it passes on all of them, with 300 and with 1,000 tokens. At `1b9ce2c0`, 176 of those 200 cases were run, and passed. Its margin is small: that burst takes about 1.8 s, and requests may wait for 2 s.
 
 **Test.** `CommandWindowScenarioTest.fourConflictsCloseTheWindow` and `SlowClusterScenarioTest.waitShorterThanATimeoutMarksNothingAfterABurst`.
 **Cost.** With conflicts, a loop has about 30% fewer single commands in flight, which lowers its rate on long links. That is calculated, not measured.
