@@ -47,7 +47,7 @@ The tester's script sold 18 items twice before, and none in two runs after. Test
 |---|---|---|
 | Of a Node.js batch | That driver renews its timestamp after `UNPREPARED`. Leaving the timestamp out of the hash hid copies behind equal batches. | The connection remembers the first timestamp. |
 | Of such a batch, sent to another node with the renewed timestamp | Only the first timestamp had a receipt. | It stores one for both. |
-| Of a gocql batch | After `UNPREPARED`, gocql resends a batch even if it has abandoned it. | One that is 250 ms older than its connection's fastest frame gets a `ReadTimeout` that gocql does not retry. Judging by the receipt alone failed 3% of plain repeated batches. |
+| Of a gocql batch | After `UNPREPARED`, gocql resends a batch even if it has abandoned it. | One that is 250 ms late, both by the receipt and by its connection's fastest frame, gets a `ReadTimeout` that gocql does not retry. Testers (models) showed that the receipt alone fails clients with skewed clocks at one address, and the connection alone those that set timestamps. |
 | Of a write with a TTL | An expiry changes no stored byte, so the copy revived the row. | A late copy that starts a TTL is refused. |
 | Of a batch with a generated partition key | Each copy had another first token. | Such a batch stores a receipt in each token. |
 | Of a write that calls `uuid()` or `now()` | It counted as repeatable, and added a second element to a map. | It gets `WriteTimeout`. If all of its partition keys are generated, it still applies twice. |
@@ -77,7 +77,7 @@ The tester's script sold 18 items twice before, and none in two runs after. Test
 - Counter updates have a receipt only from [Python](W64-resent-counter-update.md). Other drivers resend one only if the application wrongly marks it as idempotent.
 - A copy from Java or gocql runs again if its rows are unchanged and the first response was sent. A tester (a model) marked a swap as idempotent, and speculation swapped twice.
   Refusing that would make every repeated `v = v + 1` of a correct application depend on a resend.
-- gocql takes a batch's timestamp after it has waited for a `PREPARE`, even if it has abandoned the batch meanwhile. That frame is a new write in every respect. A late batch also passes if it is its connection's first write.
+- gocql takes a batch's timestamp after it has waited for a `PREPARE`, even if it has abandoned the batch meanwhile. That frame is a new write in every respect. A late batch also passes if it is its connection's first write, since it then equals one of a slow clock (`batchOfGocqlWithASlowClockIsResent`).
 - A Node.js batch that gets `UNPREPARED` from three nodes in turn has four timestamps. If the first two connections stall, the first copy shares no receipt with the third. This has no test.
 - Until every node runs 0.6.0, there are no receipts.
 
@@ -93,7 +93,7 @@ A write of Java or gocql that repeats an earlier one on another connection, afte
 between two values got 0.25 to 0.6 of their former rate. After a crash, each such write gets one `WriteTimeout`. A Java client can still see errors if its retry policy
 ignores `ReadTimeout`, if its throttler has under four permits for each connection, or if it [cannot prepare the statement again](U32-repeated-writes-get-errors.md).
 
-A gocql client whose clock steps back can get `ReadTimeout` for batches that it or another client at its address repeats, until it reconnects: 11 of 60 in a tester's (a model's) run.
+A gocql client whose clock has fallen behind since it connected can get `ReadTimeout` for batches that another client at its address also sends: 11 of 60 in a tester's (a model's) run.
 
 With speculative execution, the error of a second copy overtook the first copy's success, for 47 of 62,503 writes of Node.js in a tester's (a model's) run.
 The error now waits until the first copy is answered.

@@ -32,14 +32,14 @@ final class RefusalHandler {
             when refusal == Refusal.POSSIBLY_ABANDONED && !origin.equals(checkedOrigin) ->
                 checkResponse(origin, response -> {
                     if (response == EarlierResponse.SENT) {
-                        frame.requestResend(origin.timestamp());
+                        frame.requestResend(origin.timestamp(), Refusal.isLate(result));
                     } else {
                         retry.accept(response);
                     }
                 });
             case Refusal refusal
             when refusal == Refusal.DUPLICATE && isDistinctByRenewal() ->
-                frame.requestResend(frame.getStamp().getTimestamp());
+                frame.requestResend(frame.getStamp().getTimestamp(), false);
             // The error must not overtake the response to the first copy.
             case DUPLICATE ->
                 frame.checkResponseSent(
@@ -55,7 +55,7 @@ final class RefusalHandler {
                                 "This client's write with the same statement and values has already run through node "
                                         + origin.nodeId()
                                         + ", whose response may be lost, and its rows have changed since. It was not repeated; send it again if it is a new write"));
-            case SUPERSEDED, POSSIBLY_ABANDONED -> frame.requestResend(origin.timestamp());
+            case SUPERSEDED, POSSIBLY_ABANDONED -> frame.requestResend(origin.timestamp(), Refusal.isLate(result));
             case null, default -> throw new IllegalArgumentException("result has the unexpected tag " + result[0]);
         }
     }

@@ -55,8 +55,18 @@ final class StampedWriteCommand implements Command {
         }
 
         byte[] encode(WriteOrigin earlierOrigin) {
+            return encode(earlierOrigin, false);
+        }
+
+        /** With {@code isLate}, the write has taken far longer from its driver to its commit than that of {@code earlierOrigin}. */
+        byte[] encode(WriteOrigin earlierOrigin, boolean isLate) {
             return Writers.releaseToArray(
-                    WriteReceipt.writeOrigin(Writers.takeScratch().writeByte(FIRST_TAG + ordinal()), earlierOrigin));
+                    WriteReceipt.writeOrigin(Writers.takeScratch().writeByte(FIRST_TAG + ordinal()), earlierOrigin)
+                            .writeBoolean(isLate));
+        }
+
+        static boolean isLate(byte[] result) {
+            return result[result.length - 1] != 0;
         }
     }
 
@@ -221,7 +231,7 @@ final class StampedWriteCommand implements Command {
             if (!updated.equals(receipt)) {
                 storeReceipt(workspace, updated);
             }
-            return refusal.encode(receipt.origin());
+            return refusal.encode(receipt.origin(), receipt.isLate(stamp, timestampMicros));
         }
         byte[] result = write.execute(workspace, timestampMicros);
         WriteReceipt updated =

@@ -18,6 +18,7 @@ public interface StampedFrame {
      * Fails the request so that a driver that still waits for it sends it again, with a new timestamp.
      *
      * @param earlierTimestamp the driver timestamp of the equal write that has run
+     * @param isLate whether this write has taken far longer than that one, if their timestamps are of one clock
      */
-    void requestResend(long earlierTimestamp);
+    void requestResend(long earlierTimestamp, boolean isLate);
 }

@@ -55,9 +55,10 @@ record StampedRequest(
     }
 
     @Override
-    public void requestResend(long earlierTimestamp) {
-        // After UNPREPARED, gocql resends even a batch that it has abandoned. No copy of one has an equal timestamp.
-        if (isLateBatchOfGocql() && stamp.getTimestamp() != earlierTimestamp) {
+    public void requestResend(long earlierTimestamp, boolean isLate) {
+        // After UNPREPARED, gocql resends even a batch that it has abandoned. Its connection must confirm the delay,
+        // because the earlier write may be that of another clock.
+        if (isLate && isLateBatchOfGocql()) {
             if (stamp.getTimestamp() < earlierTimestamp) {
                 request.getSession().setRefusedTimestamp(stamp.getTimestamp());
             }

@@ -54,7 +54,7 @@ public record TestExecution(
     }
 
     @Override
-    public void requestResend(long earlierTimestamp) {
+    public void requestResend(long earlierTimestamp, boolean isLate) {
         fail(CqlException.unavailable("resend"));
     }
 }

@@ -124,8 +124,10 @@ class ResentWriteTest {
     void abandonedBatchOfGocqlIsNotResent(long timestamp) throws IOException {
         connectDriver(GOCQL);
         byte[] id = prepareStatement(stalled, SET_A);
-        assertThat(send(stalled, "DELETE FROM ks.t WHERE k = 2", 0)).isInstanceOf(Result.class);
-        cluster.monotonicOffsetMicros.addAndGet(1_000_000);
+        // The connection is idle for an hour.
+        assertThat(send(stalled, "DELETE FROM ks.t WHERE k = 2", -3_600_000_000L))
+                .isInstanceOf(Result.class);
+        cluster.monotonicOffsetMicros.addAndGet(3_601_000_000L);
         long startMicros = cluster.clusterMicros.getAsLong();
         cluster.clusterMicros = () -> startMicros;
         assertThat(healthy.call(createBatch(prepareStatement(healthy, SET_A), 100_000)))
@@ -137,19 +139,42 @@ class ResentWriteTest {
         assertThat(readValues()).containsExactly("b");
     }
 
-    @ParameterizedTest
-    @ValueSource(longs = {-2_000_000, 1000})
-    void promptBatchOfGocqlIsResentWhateverItsClock(long timestamp) throws IOException {
+    @Test
+    void batchOfGocqlWithASlowClockIsResent() throws IOException {
         connectDriver(GOCQL);
-        assertThat(healthy.call(createBatch(SET_A, 10))).isInstanceOf(Result.class);
-        applyWrite(SET_B, 20);
-        // The clock steps back, so that a slow test machine makes no frame late.
+        assertThat(healthy.call(createBatch(SET_A, 60_000_000))).isInstanceOf(Result.class);
+        applyWrite(SET_B, 60_000_010);
         cluster.resultInterceptor = completion -> {
+            // A slow test machine must make no frame late.
             cluster.monotonicOffsetMicros.addAndGet(-10_000_000);
             completion.run();
         };
 
-        assertThat(stalled.call(createBatch(SET_A, timestamp))).isInstanceOf(Unprepared.class);
+        assertThat(stalled.call(createBatch(SET_A, 10))).isInstanceOf(Unprepared.class);
+        assertThat(stalled.call(createBatch(SET_A, 11))).isInstanceOf(Result.class);
+        assertThat(readValues()).containsExactly("a");
+    }
+
+    @Test
+    void backdatedBatchesOfGocqlOnAlternatingConnectionsAllApply() throws IOException {
+        connectDriver(GOCQL);
+        long startMicros = cluster.clusterMicros.getAsLong();
+        applyWrite("DELETE FROM ks.t WHERE k = 2", 60_000_000);
+        assertThat(send(stalled, "DELETE FROM ks.t WHERE k = 3", 60_000_000)).isInstanceOf(Result.class);
+        for (int index = 0; index < 12; index++) {
+            long timestamp = 1000L * index;
+            cluster.clusterMicros = () -> startMicros + timestamp;
+            RawClient client = index % 4 < 2 ? healthy : stalled;
+            String statement = index % 2 == 0 ? SET_A : SET_B;
+
+            Message response = client.call(createBatch(statement, timestamp));
+            if (response instanceof Unprepared) {
+                response = client.call(createBatch(statement, timestamp + 1));
+            }
+
+            assertThat(response).isInstanceOf(Result.class);
+            assertThat(readValues()).containsExactly(index % 2 == 0 ? "a" : "b");
+        }
     }
 
     @Test
