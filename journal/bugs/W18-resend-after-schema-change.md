@@ -21,6 +21,8 @@
   Another tester (a model) then got the key's value under a new regular column after `RENAME c TO d; ADD c int`, and a dropped column's as the key after `DROP b; RENAME c TO b`.
   A name that moves into, out of or within the primary key now gets no value (`ColumnProjectionTest`): a rename needs a match by index, and a recreated table one by name.
 - **Open.** That resend still gets `WriteTimeout` after such a move, or if the table was recreated with an incompatible type or other key columns. gocql decodes by its new preparation, in which the old value has no column, and null would be a wrong answer.
-- **Tests.** `FirstAnswerTest`, whose case of a table that was recreated during the upgrade is expected to fail; `AccessControlTest.resendAfterADroppedColumnNeedsTheGrantsOfItsFirstAttempt`.
+  A tester (a model) showed that gocql's resend gets `Invalid` on a node where it never prepared the statement, if a column that it names was dropped or renamed: 6 of 9 resends.
+  gocql prepares on each node before its first `EXECUTE` there, and that `PREPARE` has no request ID. Accepting it would need the variables of a guessed definition for every invalid statement. That was not tried.
+- **Tests.** `FirstAnswerTest`, whose cases of that `PREPARE` and of a table that was recreated during the upgrade are expected to fail; `AccessControlTest.resendAfterADroppedColumnNeedsTheGrantsOfItsFirstAttempt`.
 - **Cost.** With an ID, a conditional write on one table and a transaction with `SELECT` carry their table definitions: about 40 bytes, and 9 plus the name for each column. An outcome stores them only if it has rows.
   An invalid write with an ID takes a commit, and gets `Unavailable` if its first partition has no majority.

@@ -8,6 +8,6 @@
   The resend of the second of two such updates checked the first one's response; the receipt now names the second.
 - **What remains.** The update of a busy counter applies twice if it is resent within 250 ms, while the node sees its connection as open or a third process has used that microsecond. Those are the frames of
   separate processes. Refusing them all would fail one update in a hundred at 10,000 a second, without any fault.
-- **Tests.** The counter tests of `ResentWriteTest`. On real nodes, no counter was wrong, and 7 updates got `WriteTimeout`. The delay of the drain's announcement has no test.
+- **Tests.** The counter tests of `ResentWriteTest`. On real nodes, no counter was wrong, and 7 updates got `WriteTimeout`. That of a busy counter whose connection looks open is expected to fail. The delay of the drain's announcement has no test.
 - **Cost.** That of a receipt, for each counter update from Python. An update that coincides with another process's takes 50 ms longer, and gets `WriteTimeout` if the counter is otherwise idle: 15 of 393,860 updates,
   with four processes that all moved to a new counter each millisecond. A stop takes 250 ms longer.

@@ -8,3 +8,4 @@
 - **Tests.** `EdgeCaseAnswersTest.refusesAbbreviatedYearOrInvalidTime` and `readsDateOrTime`.
 - **Cost.** A row that was written with such a key must be named with four digits, as in `'0015-01-27'`.
   If an earlier release applied a request with such a literal, its resend gets `Invalid`, because it cannot be planned. A tester (a model) showed that. Its status can still be queried. The fix was kept, since the old error was silent.
+  `RequestRetentionIT.resendOfAShortDateThatThePreviousReleaseAppliedSucceeds` is expected to fail.

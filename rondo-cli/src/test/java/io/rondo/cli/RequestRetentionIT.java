@@ -3,6 +3,7 @@ package io.rondo.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
@@ -12,6 +13,7 @@ import com.datastax.oss.driver.api.core.cql.SimpleStatement;
 import com.datastax.oss.driver.api.core.servererrors.InvalidQueryException;
 import com.datastax.oss.driver.api.core.uuid.Uuids;
 import io.rondo.server.format.Json;
+import io.rondo.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -130,6 +132,27 @@ class RequestRetentionIT {
                 assertThat(wallets).extracting(wallet -> wallet.getInt(0)).containsExactly(100, 0);
                 assertThat(wallets)
                         .allSatisfy(wallet -> assertThat(wallet.getInt(1)).isBetween(TTL_SECONDS - 600, TTL_SECONDS));
+            }
+        }
+    }
+
+    @Test
+    void resendOfAShortDateThatThePreviousReleaseAppliedSucceeds() throws Exception {
+        String launcher = RollingUpgradeIT.buildPreviousRelease("0.4.0");
+        String insert = "INSERT INTO game.days (day) VALUES ('15-01-27') USING REQUEST_ID " + createId(0);
+        try (TestCluster cluster = new TestCluster(directory.resolve("cluster"))) {
+            runLauncher(launcher, cluster, "start --profile small --ranges 4 --base-address " + cluster.getHost(1));
+            try (CqlSession session = cluster.connect(1)) {
+                createWallets(session);
+                session.execute("CREATE TABLE game.days (day date PRIMARY KEY)");
+                session.execute(insert);
+            }
+            cluster.run("kill --all");
+            cluster.run("start");
+            try (CqlSession session = cluster.connect(1)) {
+                KnownBug.expectFailure(
+                        "W71",
+                        () -> assertThatCode(() -> session.execute(insert)).doesNotThrowAnyException());
             }
         }
     }

@@ -50,7 +50,9 @@ public final class StoredValue<T> {
     public enum Effect {
         CHANGE,
         NO_OP,
-        FAILURE
+        FAILURE,
+        /** A concurrent update has made the change, but a later copy of the statement would make it again. */
+        ALREADY_APPLIED
     }
 
     /** Is consulted between the edit of a version and its result. */

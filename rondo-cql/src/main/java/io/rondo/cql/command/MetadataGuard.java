@@ -17,6 +17,9 @@ import java.util.concurrent.TimeUnit;
 
 /** Stops a change of the schema or the roles that may be a driver's copy of one that has run, and answers its request. */
 public final class MetadataGuard implements StoredValue.Guard {
+    /** A check times out after a second, and a schema change that competes with others can take longer. */
+    private static final int MAX_RESPONSE_CHECK_COUNT = 4;
+
     private final StampedFrame frame;
     private final RefusalHandler refusalHandler;
     private final Database database;
@@ -74,14 +77,19 @@ public final class MetadataGuard implements StoredValue.Guard {
     private CompletableFuture<Boolean> checkResponses(List<WriteOrigin> origins) {
         CompletableFuture<Boolean> allSent = CompletableFuture.completedFuture(true);
         for (WriteOrigin origin : origins) {
-            CompletableFuture<Boolean> sent = new CompletableFuture<>();
-            frame.checkResponseSent(origin, sent::complete);
-            allSent = allSent.thenCombine(sent, Boolean::logicalAnd);
+            allSent = allSent.thenCombine(checkResponse(origin, MAX_RESPONSE_CHECK_COUNT), Boolean::logicalAnd);
         }
         return allSent.thenApply(areSent -> {
             checkedOrigins = origins;
             responses = areSent ? Responses.SENT : Responses.POSSIBLY_LOST;
             return false;
         });
+    }
+
+    private CompletableFuture<Boolean> checkResponse(WriteOrigin origin, int remainingCheckCount) {
+        CompletableFuture<Boolean> sent = new CompletableFuture<>();
+        frame.checkResponseSent(origin, sent::complete);
+        return sent.thenCompose(
+                isSent -> isSent || remainingCheckCount == 1 ? sent : checkResponse(origin, remainingCheckCount - 1));
     }
 }

@@ -77,21 +77,28 @@ record MetadataReceiptCommand(
     public byte[] execute(Workspace workspace, long timestampMicros) {
         MetadataReceipt receipt = loadReceipt(workspace);
         // Its success would not prevent that of a copy which is conditional on the later version.
-        if (version < receipt.version()) {
+        // A receipt without a recent origin has no such copy, and its version may be from before a recovery of the
+        // register.
+        if (version < receipt.version() && receipt.origins().stream().anyMatch(this::isRecent)) {
             return encodeUnchecked(List.of());
         }
-        if (effect == Effect.NO_OP || (version == receipt.version() && effect == receipt.effect())) {
+        // A group that writes nothing starts after the responses of all that may write, so it can span versions.
+        if (effect == Effect.NO_OP
+                || (effect == receipt.effect() && (version == receipt.version() || effect != Effect.CHANGE))) {
             return permit(workspace, receipt, timestampMicros);
         }
         // A statement that has lost its version leaves its group, so that no two wait for each other's response.
         List<WriteOrigin> others = receipt.origins().stream()
-                .filter(origin -> !origin.equals(stamp.origin())
-                        && stamp.getTimestamp() - WriteReceipt.MAX_RESEND_DELAY_MICROS < origin.timestamp())
+                .filter(origin -> !origin.equals(stamp.origin()) && isRecent(origin))
                 .toList();
         if (others.isEmpty()) {
             return startGroup(workspace, 0, timestampMicros);
         }
         return checkPossibleCopy(workspace, receipt.withOrigins(others), timestampMicros);
+    }
+
+    private boolean isRecent(WriteOrigin origin) {
+        return stamp.getTimestamp() - WriteReceipt.MAX_RESEND_DELAY_MICROS < origin.timestamp();
     }
 
     private byte[] checkPossibleCopy(Workspace workspace, MetadataReceipt receipt, long timestampMicros) {
@@ -118,6 +125,10 @@ record MetadataReceiptCommand(
                     isLatest ? receipt.withOrigins(List.of()).addOrigin(stamp.origin(), version, null) : receipt);
             return Refusal.UNANSWERED.encode(latest);
         }
+        // No copy is pending, and the driver may get either success first.
+        if (effect == Effect.ALREADY_APPLIED) {
+            return permit(workspace, receipt, timestampMicros);
+        }
         if (isLatest
                 && others.stream()
                         .allMatch(
@@ -132,6 +143,10 @@ record MetadataReceiptCommand(
         if (responses == Responses.SENT && transitMicros > 0) {
             storeReceipt(workspace, answered);
             return Writers.releaseToArray(Verdict.IN_TRANSIT.startResult().writeLong(transitMicros));
+        }
+        // A driver that still waits has sent another request, for which the error is right. Any other ignores it.
+        if (effect == Effect.FAILURE) {
+            return permit(workspace, receipt, timestampMicros);
         }
         // A lower timestamp permits no retry, because the next frame on its connection may be another abandoned copy.
         storeReceipt(workspace, isLatest ? answered.permitRetry(nodeId, version) : answered);

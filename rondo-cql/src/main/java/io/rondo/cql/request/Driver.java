@@ -7,6 +7,7 @@ import io.rondo.cql.plan.WriteStamp.Renewal;
 import io.rondo.cql.term.Term;
 import io.rondo.protocol.api.WriteOrigin;
 import java.util.List;
+import java.util.Objects;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -40,12 +41,14 @@ public record Driver(String name, String clientId, String clientAddress) {
     /**
      * The stamp of {@code message}, or null if it has no usable timestamp.
      *
+     * @param keyspace that of the connection when {@code message} arrived
      * @param refusedTimestamp that of the last write that the connection had refused as a copy when {@code message} arrived.
      *     One that is equal or far lower comes from the application, and would be refused for ever.
      * @param isPrepared whether {@code message} can be answered with {@code UNPREPARED}
      */
     @Nullable
-    WriteStamp findStamp(Message message, WriteOrigin origin, long refusedTimestamp, boolean isPrepared) {
+    WriteStamp findStamp(
+            Message message, @Nullable String keyspace, WriteOrigin origin, long refusedTimestamp, boolean isPrepared) {
         long timestamp = origin.timestamp();
         Renewal renewal = getRenewal(isPrepared);
         if (timestamp == StatementMessage.NO_TIMESTAMP
@@ -53,19 +56,20 @@ public record Driver(String name, String clientId, String clientAddress) {
                 || (renewal != Renewal.RARE && isFarLower(timestamp, refusedTimestamp))) {
             return null;
         }
-        long hash = hashWrite(message, renewal, timestamp);
+        long hash = hashWrite(message, keyspace, renewal, timestamp);
         long renewedHash = message instanceof BatchMessage batch && batch.timestamp != timestamp
-                ? hashWrite(message, renewal, batch.timestamp)
+                ? hashWrite(message, keyspace, renewal, batch.timestamp)
                 : hash;
         return new WriteStamp(hash, renewedHash, origin, !clientId.isEmpty() || isPython(), renewal);
     }
 
-    private long hashWrite(Message message, Renewal renewal, long timestamp) {
+    private long hashWrite(Message message, @Nullable String keyspace, Renewal renewal, long timestamp) {
         Digest digest = digestContent(message).addText(clientId);
         if (renewal == Renewal.RARE) {
             digest.addLong(timestamp);
         } else if (clientId.isEmpty()) {
-            digest.addText(clientAddress);
+            // All connections of a gocql session use the same keyspace.
+            digest.addText(clientAddress).addText(Objects.requireNonNullElse(keyspace, ""));
         }
         return digest.toLong();
     }

@@ -35,8 +35,8 @@ final class RequestStamper {
     StampedFrame stampFrame(long refusedTimestamp, byte @Nullable [] preparedId) {
         Session session = request.getSession();
         WriteOrigin origin = environment.cluster().createWriteOrigin(session.getConnectionId(), timestamp);
-        WriteStamp stamp =
-                session.getDriver().findStamp(request.getMessage(), origin, refusedTimestamp, preparedId != null);
+        WriteStamp stamp = session.getDriver()
+                .findStamp(request.getMessage(), request.getKeyspace(), origin, refusedTimestamp, preparedId != null);
         if (stamp == null) {
             return null;
         }

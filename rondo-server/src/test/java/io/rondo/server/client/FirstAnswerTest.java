@@ -158,6 +158,23 @@ class FirstAnswerTest {
     }
 
     @Test
+    void gocqlCanResendToANodeWhereItNeverPreparedTheStatement() throws IOException {
+        Prepare update = new Prepare("UPDATE ks.w USING REQUEST_ID ? SET v = 1 WHERE k = 1 AND c = 1");
+        Execute execute =
+                createExecute(((Prepared) client.call(update)).preparedQueryId, Values.ofUuid(Uuids.timeBased()));
+        assertThat(client.call(execute)).isInstanceOf(Result.class);
+        try (RawClient gocql = new RawClient(cluster.nodes.getLast().address)) {
+            gocql.call(new Startup(Map.of("DRIVER_NAME", "gocql")));
+            assertThat(gocql.query("ALTER TABLE ks.w DROP v")).isInstanceOf(Result.class);
+
+            // gocql prepares on each node before its first EXECUTE there.
+            Message response = gocql.call(update);
+
+            KnownBug.expectFailure("W18", () -> assertThat(response).isInstanceOf(Prepared.class));
+        }
+    }
+
+    @Test
     void invalidStatementIsPreparedUnderTheIdThatPythonExecuted() throws IOException {
         Prepare update = new Prepare("UPDATE ks.w USING REQUEST_ID ? SET item = ? WHERE k = 1 AND c = 1");
         byte[] id = ((Prepared) client.call(update)).preparedQueryId;

@@ -12,6 +12,7 @@ import com.datastax.oss.protocol.internal.request.Query;
 import com.datastax.oss.protocol.internal.request.Startup;
 import com.datastax.oss.protocol.internal.request.query.QueryOptions;
 import com.datastax.oss.protocol.internal.response.Result;
+import com.datastax.oss.protocol.internal.response.error.AlreadyExists;
 import com.datastax.oss.protocol.internal.response.error.ReadTimeout;
 import com.datastax.oss.protocol.internal.response.error.Unprepared;
 import com.datastax.oss.protocol.internal.response.error.WriteTimeout;
@@ -418,6 +419,73 @@ class ResentWriteTest {
         assertThat(readValues()).isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {9, 11})
+    void creationThatLosesToAnEqualOneFailsWithoutAResend(long timestamp) throws Exception {
+        connectDriver(JAVA);
+        String statement = "CREATE TABLE ks.other (k int PRIMARY KEY)";
+        Runnable receiptDelivery = sendWithoutResult(stalled, statement, timestamp);
+        applyWrite(statement, 10);
+        long startNanos = System.nanoTime();
+
+        receiptDelivery.run();
+
+        assertThat(stalled.receive().message).isInstanceOf(AlreadyExists.class);
+        assertThat(System.nanoTime() - startNanos)
+                .as("the error must not overtake the earlier response")
+                .isGreaterThanOrEqualTo(250_000_000);
+    }
+
+    @Test
+    void creationWaitsForAnEqualOneThatOutlastsAResponseCheck() throws Exception {
+        connectDriver(JAVA);
+        String statement = "CREATE TABLE ks.other (k int PRIMARY KEY)";
+        applyWrite(statement, 10);
+        cluster.timesOutNextResponseCheck.set(true);
+
+        assertThat(send(stalled, statement, 11)).isInstanceOf(AlreadyExists.class);
+    }
+
+    @Test
+    void truncationThatIsAbandonedBehindAnotherErasesNothing() throws Exception {
+        connectDriver(JAVA);
+        applyWrite(TRUNCATE, 10);
+        applyWrite(SET_B, 20);
+        assertThat(send(stalled, TRUNCATE, 11)).isInstanceOf(ReadTimeout.class);
+
+        // Not the resend, but a copy that another thread has abandoned.
+        send(stalled, TRUNCATE, 12);
+
+        List<String> values = readValues();
+        KnownBug.expectFailure("W54", () -> assertThat(values).containsExactly("b"));
+    }
+
+    @Test
+    void waitingTruncationThatAnotherOvertakesSucceedsAndErasesNothing() throws Exception {
+        connectDriver(JAVA);
+        applyWrite(TRUNCATE, 10);
+        Runnable receiptDelivery = sendWithoutResult(stalled, TRUNCATE, 20);
+        applyWrite(TRUNCATE, 30);
+        applyWrite(SET_B, 40);
+
+        receiptDelivery.run();
+
+        assertThat(stalled.receive().message).isInstanceOf(Result.class);
+        assertThat(readValues()).containsExactly("b");
+    }
+
+    @Test
+    void equalStatementsOfGocqlSessionsInDifferentKeyspacesAreNoCopies() throws IOException {
+        connectDriver(GOCQL);
+        healthy.query("CREATE KEYSPACE other WITH replication = {'class': 'NetworkTopologyStrategy', 'dc1': 3}");
+        healthy.query("USE ks");
+        stalled.query("USE other");
+        String statement = "CREATE TABLE migrated (k int PRIMARY KEY)";
+        applyWrite(statement, 10);
+
+        assertThat(send(stalled, statement, 11)).isInstanceOf(Result.class);
+    }
+
     private void writeToCurrentTable() throws IOException {
         applyWrite("CREATE TABLE IF NOT EXISTS ks.t (k int PRIMARY KEY, v text)", 15);
         applyWrite(SET_B, 20);
@@ -538,6 +606,18 @@ class ResentWriteTest {
             assertThat(send(other, INCREMENT, 10)).isInstanceOf(WriteTimeout.class);
         }
         assertThat(readCounter()).isEqualTo(4);
+    }
+
+    @Test
+    void resendOfABusyCountersUpdateAppliesOnceWhileItsConnectionLooksOpen() throws Exception {
+        createCounter();
+        assertThat(send(stalled, INCREMENT, 10)).isInstanceOf(Result.class);
+        applyWrite(INCREMENT, 11);
+
+        send(healthy, INCREMENT, 10);
+
+        long count = readCounter();
+        KnownBug.expectFailure("W64", () -> assertThat(count).isEqualTo(2));
     }
 
     private void createCounter() throws IOException {

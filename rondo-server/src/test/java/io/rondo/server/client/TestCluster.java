@@ -39,6 +39,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
@@ -51,6 +52,8 @@ final class TestCluster implements AutoCloseable {
     static final ClientLimits DEFAULT_LIMITS = ClientLimits.createDefault(1, MAX_WAIT, Duration.ZERO);
 
     final AtomicLong monotonicOffsetMicros = new AtomicLong();
+
+    final AtomicBoolean timesOutNextResponseCheck = new AtomicBoolean();
     final AtomicLong schedulerNanos = new AtomicLong();
 
     volatile LongSupplier clusterMicros = () -> System.currentTimeMillis() * 1000;
@@ -268,6 +271,9 @@ final class TestCluster implements AutoCloseable {
 
         @Override
         public CompletableFuture<Boolean> checkResponseSent(WriteOrigin origin) {
+            if (timesOutNextResponseCheck.getAndSet(false)) {
+                return CompletableFuture.completedFuture(false);
+            }
             TestNode coordinator = nodes.get(origin.nodeId());
             return coordinator.loop.supply(
                     () -> coordinator.processor.getResponseTracker().getStatus(origin) == ResponseStatus.SENT);
