@@ -47,10 +47,18 @@ from the variants, not traced. Each row is three bursts on one cluster, the firs
 
 **So the burst does not drain reliably**, and these runs do not separate the variants from the noise. The three worst runs were failing from their first measured second, and the last of them served almost nothing for 15 s.
 
+A later comparison ran three builds at once, and rotated them over three sets of cores. The builds do not differ, and the first burst on a cluster collapsed every time:
+
+| Build | First bursts | Second | Third |
+|---|---|---|---|
+| `2db6b131` | 61,958, 66,842, 47,893 | 6,150, 3,531, 11,418 | 27,359, 9,673, 0 |
+| `2b475d73` | 61,798, 59,108, 51,201 | 487, 5,401, 9,842 | 45,284, 569, 287 |
+| That, without early batches | 63,025, 57,464, 55,132 | 14,344, 27,104, 46,004 | 0, 0, 0 |
+
 `allWritesSucceedAfterALargeBurst` had failed on 2 of the seeds 1 to 100. At about `632c8918` it passes on all of them, with 300 and with 1,000 tokens. At `1b9ce2c0`, 176 of those 200 cases were run, and passed. Its margin is small: that burst takes about 1.8 s, and requests may wait for 2 s.
 
 **Test.** `CommandWindowScenarioTest.fourConflictsCloseTheWindow` and `SlowClusterScenarioTest.waitShorterThanATimeoutMarksNothingAfterABurst`.
-**Cost.** With conflicts, a loop has about 30% fewer single commands in flight, which lowers its rate on long links. That is calculated, not measured.
+**Cost.** With conflicts, a loop has about 30% fewer single commands in flight, which lowers its rate on long links. A tester (a model) measured about 35% fewer contended transfers through one overloaded coordinator, on disks with a delay of 20 ms; that was not bisected.
 
 ## Still open
 
