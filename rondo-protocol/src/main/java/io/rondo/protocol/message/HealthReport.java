@@ -8,7 +8,7 @@ import java.util.List;
 /**
  * What the sender measures of itself. Replicas of a common range exchange it while they ping each other.
  *
- * @param roundTripMicros to the nearest other replica, or 0 if there is no recent sample
+ * @param roundTripMicros to the nearest majority of one of the sender's ranges, or 0 if there are too few recent samples
  * @param silentNodeIds the nodes that do not respond to the sender, and whose decisions the receiver should relay
  * @param relayedNodeIds those of the receiver's silent nodes that respond to the sender
  */

@@ -58,7 +58,7 @@ public final class HealthCheck {
     public HealthAssessment assessHealth(ClientLoad load, boolean isCatchingUp) {
         reports.setLoad(load);
         Health health = compareWithReplicas(load);
-        long lastMicros = getMinimum(RoundTripEstimator::getRecentMicros);
+        long lastMicros = reports.getMajorityRoundTripMicros(_ -> true);
         if (health != Health.GOOD
                 || !load.isServing()
                 || streamReports().anyMatch(report -> needsMeasurement(report, lastMicros))) {

@@ -1,5 +1,8 @@
 package io.rondo.protocol.runtime;
 
+import java.util.function.ToLongFunction;
+import java.util.function.IntPredicate;
+import java.util.Comparator;
 import io.rondo.protocol.Settings;
 import io.rondo.protocol.api.ClientLoad;
 import io.rondo.protocol.message.HealthReport;
@@ -104,6 +107,29 @@ public final class HealthReports {
                 .orElse(0);
     }
 
+    /**
+     * The shortest round trip to a majority of any own shard, through the replicas that meet {@code isMeasured}, or 0 if they form
+     * none. The nearest replica alone may be in this node's zone, and commits nothing.
+     */
+    long getMajorityRoundTripMicros(IntPredicate isMeasured) {
+        ToLongFunction<Integer> roundTripMicros = nodeId -> peers.getPeer(nodeId).roundTrip.getRecentMicros();
+        List<Integer> sortedNodeIds = getOtherReplicas().stream()
+                .filter(isMeasured)
+                .boxed()
+                .sorted(Comparator.comparingLong(roundTripMicros))
+                .toList();
+        NodeSet reached = NodeSet.of(self.getNodeId());
+        for (int nodeId : sortedNodeIds) {
+            reached = reached.union(NodeSet.of(nodeId));
+            for (Shards shards : ownShards) {
+                if (shards.hasMajority(shards.getMask(reached))) {
+                    return roundTripMicros.applyAsLong(nodeId);
+                }
+            }
+        }
+        return 0;
+    }
+
     /** The distinct shards in which this engine votes. */
     List<Shards> getOwnShards() {
         updateReplicas();
@@ -117,7 +143,7 @@ public final class HealthReports {
 
     private HealthReport createReport(@Nullable HealthReport receiverReport) {
         return new HealthReport(
-                getNearestRoundTripMicros(),
+                getMajorityRoundTripMicros(nodeId -> hasAnsweredWithin(nodeId, lifetimeMicros)),
                 outbox.getExpectedSyncMicros(),
                 load,
                 // A short silence is usually a queue, which relayed copies would lengthen.

@@ -1,5 +1,6 @@
 package io.rondo.simulator.scenario;
 
+import io.rondo.protocol.ring.NodeSet;
 import static io.rondo.protocol.api.Health.GOOD;
 import static io.rondo.protocol.api.Health.ISOLATED;
 import static io.rondo.protocol.api.Health.SLOW;
@@ -182,6 +183,29 @@ class SickNodeScenarioTest {
         scenario.finish();
     }
 
+    /** Like the metadata range, range A has five replicas in three zones, so only node 3 has no replica in its own zone. */
+    @Test
+    void equalDelayBetweenAllZonesIsNotReported() {
+        Scenario zones = new Scenario(5, NodeSet.of(1, 2, 3, 4, 5), NodeSet.of(1, 2, 3));
+        runLoadOnFiveReplicas(zones);
+
+        Predicate<Packet> isWithinZone = involving(1).and(involving(4)).or(involving(2).and(involving(5))).or(packet -> packet.sender().equals(packet.receiver()));
+        ContentionScenarioTest.delayPackets(
+                zones, isWithinZone.negate(), 80 * MILLISECOND);
+
+        assertThat(runLoadOnFiveReplicas(zones)).containsOnly(GOOD);
+    }
+
+    @Test
+    void slowNetworkOfOneOfFiveReplicasIsReported() {
+        Scenario zones = new Scenario(5, NodeSet.of(1, 2, 3, 4, 5), NodeSet.of(1, 2, 3));
+        runLoadOnFiveReplicas(zones);
+
+        ContentionScenarioTest.delayPackets(zones, sentBy(3), 100 * MILLISECOND);
+
+        assertThat(runLoadOnFiveReplicas(zones)).containsExactly(GOOD, GOOD, SLOW, GOOD, GOOD);
+    }
+
     @Test
     void slowNodeIsNotReportedWhileAnotherReplicaHasNoClients() {
         runLoad(300);
@@ -267,6 +291,18 @@ class SickNodeScenarioTest {
             scenario.append(1 + index % 4, TOKEN_A);
             scenario.runFor(2 * MILLISECOND);
             results = assessReplicas();
+        }
+        return results;
+    }
+
+    private List<Health> runLoadOnFiveReplicas(Scenario zones) {
+        List<Health> results = List.of();
+        for (int index = 0; index < 300; index++) {
+            zones.append(1 + index % 5, TOKEN_A + index);
+            zones.runFor(10 * MILLISECOND);
+            results = IntStream.rangeClosed(1, 5)
+                    .mapToObj(nodeId -> zones.getEngine(nodeId).assessHealth(loads.getFirst()).health())
+                    .toList();
         }
         return results;
     }
