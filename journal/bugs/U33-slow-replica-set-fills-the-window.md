@@ -9,6 +9,7 @@
 - **Cost.** A set that is less than twice as slow as another still delays it. Each set in use has at least one command in flight, so a large cluster exceeds the window.
 - **Tests.** `SlowClusterScenarioTest`: `slowReplicaSetDelaysNoTransactionOfAnother`, `conflictsOnASlowReplicaSetDelayNoTransactionOfAnother` and `windowGrowsWithTheDistanceOfTheMajority`. All three fail without the fix.
   `CommandWindowScenarioTest.commandDoesNotOvertakeTheBacklogOfAnEquallyFastReplicaSet` fails with the first version. The first tester's case was not repeated on real nodes.
+- **Expected to fail.** `SlowClusterScenarioTest.conflictsOnAReplicaSetDelayNoTransactionOfAnEquallyFastOne`: a transaction that takes under 100 ms alone takes over 300 ms behind the backlog of another set.
 
 ## Batch queues
 

@@ -147,6 +147,23 @@ class SlowClusterScenarioTest {
     }
 
     @Test
+    void conflictsOnAReplicaSetDelayNoTransactionOfAnEquallyFastOne() {
+        delayAllPackets(40 * MILLISECOND);
+        Operation control = scenario.append(7, TOKEN_B + 2, TOKEN_B + 3);
+        scenario.runFor(100 * MILLISECOND);
+        assertThat(control.isSuccessful()).isTrue();
+        for (int index = 0; index < 200; index++) {
+            scenario.append(7, TOKEN_A + index / 2, TOKEN_A + 2000 + index);
+        }
+        scenario.runFor(MILLISECOND);
+
+        Operation write = scenario.append(7, TOKEN_B, TOKEN_B + 1);
+        scenario.runFor(300 * MILLISECOND);
+
+        KnownBug.expectFailure("U33", () -> assertThat(write.isSuccessful()).isTrue());
+    }
+
+    @Test
     void windowGrowsWithTheDistanceOfTheMajority() {
         delayMajorityOfRangeA();
         for (int index = 0; index < 80; index++) {
