@@ -5,4 +5,6 @@
 - **Cause.** The membership rules accept the ID of a node that has left, but the HTTP interface looked the node up first.
 - **Fix.** It passes on every ID that has been assigned.
 - **Test.** `NodeCommandIT.startOmitsNodeThatHasLeftThroughAdminCommand`.
-- **What remains.** The cluster keeps no former addresses, so a repetition by address cannot be told from a typo. It changes nothing, and its error names both cases.
+- **By address.** The cluster kept no former addresses, so a repetition could not be told from a typo. Its state now lists the ID and address of the last 64 nodes that left.
+  The address is resolved again after the command has refreshed the state, because a new node may have taken it. That race has no test. An address that no member had still fails.
+- **Cost.** About 20 bytes of the cluster state for each such node. An earlier release omits the list when it writes the state, and a repetition by address then fails as before.

@@ -100,8 +100,15 @@ class NodeCommandIT {
             await().atMost(TestCluster.TIMEOUT)
                     .until(() -> cluster.getStatus(1).nodes().size() == 3);
             for (String operation : List.of("decommission", "remove")) {
-                assertThat(TestCluster.runSuccessfully("admin", operation, "--host", cluster.getHost(1), "--node", "4"))
-                        .contains("node 4 has already left");
+                for (String name : List.of("4", cluster.getHost(4))) {
+                    assertThat(TestCluster.runSuccessfully(
+                                    "admin", operation, "--host", cluster.getHost(1), "--node", name))
+                            .contains("node 4 has already left");
+                }
+                assertThat(TestCluster.runRondo(
+                                        "admin", operation, "--host", cluster.getHost(1), "--node", cluster.getHost(5))
+                                .exitCode())
+                        .isEqualTo(1);
             }
             cluster.run("stop");
 

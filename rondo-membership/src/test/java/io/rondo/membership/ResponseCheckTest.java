@@ -103,6 +103,62 @@ class ResponseCheckTest {
         assertThat(answers).containsExactly(true, true, true);
     }
 
+    @Test
+    void removalOfACrashedCoordinatorConfirmsNoResponse() {
+        FakeNode lost = addMember();
+        WriteOrigin origin = new WriteOrigin(lost.nodeId, lost.incarnation, 1, 10);
+        lost.kill();
+        cluster.events.runFor(30 * SECOND);
+        cluster.request(coordinator, (membership, callback) -> membership.remove(origin.nodeId(), callback));
+        cluster.waitUntilStable();
+        assertThat(cluster.getNewestState().findNode(origin.nodeId())).isNull();
+
+        runCheck(origin);
+
+        assertThat(answers).containsExactly(false);
+    }
+
+    @Test
+    void coordinatorThatIsNotKnownYetConfirmsNoResponse() {
+        runCheck(new WriteOrigin(4, 1, 1, 10));
+
+        assertThat(answers).containsExactly(false);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void decommissionedCoordinatorIsAskedUntilItHasDrained(boolean isDrained) {
+        FakeNode leaver = addMember();
+        WriteOrigin origin = new WriteOrigin(leaver.nodeId, leaver.incarnation, 1, 10);
+        leaver.isDraining = true;
+        cluster.request(coordinator, (membership, callback) -> membership.decommission(origin.nodeId(), callback));
+        cluster.waitUntil(300 * SECOND, () -> leaver.isRemoved);
+
+        runCheck(origin);
+        leaver.responseStatus = ResponseStatus.POSSIBLY_LOST;
+        runCheck(origin);
+        if (isDrained) {
+            leaver.run(() -> leaver.membership.announceDrain(() -> {}));
+            cluster.events.runFor(SECOND);
+        }
+        leaver.kill();
+        runCheck(origin);
+
+        assertThat(answers).containsExactly(true, false, isDrained);
+    }
+
+    private FakeNode addMember() {
+        FakeNode node = cluster.addNodes(1, 3).getFirst();
+        cluster.waitUntilStable();
+        return node;
+    }
+
+    private void runCheck(WriteOrigin origin) {
+        FakeNode node = cluster.getNode(2);
+        node.run(() -> node.membership.checkResponseSent(origin, answers::add));
+        cluster.events.runFor(2 * SECOND);
+    }
+
     private void startCheck(FakeNode node) {
         WriteOrigin origin = new WriteOrigin(coordinator.nodeId, coordinator.incarnation, 1, 10);
         node.run(() -> node.membership.checkResponseSent(origin, answers::add));

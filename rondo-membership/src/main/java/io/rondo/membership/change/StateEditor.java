@@ -4,6 +4,7 @@ import io.rondo.membership.host.MembershipHost;
 import io.rondo.membership.ring.RingPlanner;
 import io.rondo.membership.state.ClusterState;
 import io.rondo.membership.state.ClusterStateCodec;
+import io.rondo.membership.state.Departure;
 import io.rondo.membership.state.Move;
 import io.rondo.membership.state.Node;
 import io.rondo.membership.state.NodeDescriptor;
@@ -39,6 +40,7 @@ final class StateEditor {
     private final Map<Integer, Node> nodes = new TreeMap<>();
     private final List<Placement> placements;
     private final ArrayDeque<UUID> departedHostIds;
+    private final ArrayDeque<Departure> departures;
     private int nextNodeId;
     private OptionalInt drainingRelease;
     private boolean isPlanStale;
@@ -59,6 +61,7 @@ final class StateEditor {
         base.nodes().forEach(node -> nodes.put(node.id(), node));
         this.placements = new ArrayList<>(base.topology().placements());
         this.departedHostIds = new ArrayDeque<>(base.departedHostIds());
+        this.departures = new ArrayDeque<>(base.departures());
         this.nextNodeId = base.nextNodeId();
         this.drainingRelease = base.drainingRelease();
     }
@@ -109,6 +112,10 @@ final class StateEditor {
         departedHostIds.add(node.hostId());
         if (departedHostIds.size() > MAX_DEPARTED_HOSTS) {
             departedHostIds.remove();
+        }
+        departures.add(new Departure(node.id(), node.getAddress()));
+        if (departures.size() > MAX_DEPARTED_HOSTS) {
+            departures.remove();
         }
         isChanged = true;
     }
@@ -165,7 +172,8 @@ final class StateEditor {
                 List.copyOf(departedHostIds),
                 topology,
                 plan,
-                drainingRelease);
+                drainingRelease,
+                List.copyOf(departures));
     }
 
     private Plan createPlan() {

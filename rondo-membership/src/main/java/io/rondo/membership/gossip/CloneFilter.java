@@ -1,6 +1,7 @@
 package io.rondo.membership.gossip;
 
 import io.rondo.membership.message.ControlMessage.Pong;
+import io.rondo.membership.message.ControlMessage.ResponseMessage;
 import io.rondo.membership.message.ControlMessage.RevisionReply;
 import io.rondo.membership.message.ControlMessage.RevisionRequest;
 import io.rondo.membership.message.Envelope;
@@ -9,6 +10,7 @@ import io.rondo.membership.register.Registers;
 import io.rondo.membership.runtime.Context;
 import io.rondo.membership.state.Address;
 import io.rondo.membership.state.ClusterState;
+import io.rondo.membership.state.Departure;
 import io.rondo.membership.state.Liveness;
 import io.rondo.membership.state.Node;
 import java.util.HashSet;
@@ -72,6 +74,8 @@ public final class CloneFilter {
         if (isListed(sender)
                 || acceptedSenders.contains(sender)
                 || state.topology().isLost(sender.nodeId())
+                || (envelope.message() instanceof ResponseMessage
+                        && state.departures().contains(new Departure(sender.nodeId(), sender.address())))
                 || (envelope.message() instanceof RevisionRequest request
                         && request.versions().equals(clearClusterVersion(request.versions())))) {
             return true;

@@ -112,8 +112,7 @@ public final class ResponseChecker {
     }
 
     private void sendRequest(WriteOrigin origin, Query query) {
-        Node coordinator = context.getState().findNode(origin.nodeId());
-        if (coordinator == null || drainedIncarnations.getOrDefault(origin.nodeId(), 0) >= origin.incarnation()) {
+        if (drainedIncarnations.getOrDefault(origin.nodeId(), 0) >= origin.incarnation()) {
             onStatus(origin, ResponseStatus.SENT);
         } else if (context.getNowMicros() >= query.deadlineMicros) {
             onStatus(origin, ResponseStatus.POSSIBLY_LOST);
@@ -121,8 +120,10 @@ public final class ResponseChecker {
             onStatus(origin, getLocalStatus(origin));
         } else {
             scheduleRequest(origin, query, RESEND_INTERVAL_MICROS);
-            if (origin.nodeId() != context.getNodeId()) {
-                context.send(coordinator.getAddress(), new ResponseStatusRequest(origin));
+            // A node that has left may still drain its clients.
+            Address address = context.getState().findLastAddress(origin.nodeId());
+            if (address != null && origin.nodeId() != context.getNodeId()) {
+                context.send(address, new ResponseStatusRequest(origin));
             }
             // Only the link to the coordinator may be broken, or only a peer may remember its drain.
             if (query.mayUseRelay

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param nodes ordered by ID. A {@link NodeState#REMOVING} node may share its address with its replacement.
  * @param departedHostIds the hosts that left most recently, oldest first, whose delayed join requests are refused
  * @param drainingRelease the lowest release of the nodes that have just left and may still drain their clients, if that is an earlier one
+ * @param departures the most recent ones, oldest first. Releases before 0.6.0 omit them from the states that they write.
  */
 public record ClusterState(
         UUID clusterId,
@@ -29,7 +30,8 @@ public record ClusterState(
         List<UUID> departedHostIds,
         Topology topology,
         Plan plan,
-        OptionalInt drainingRelease) {
+        OptionalInt drainingRelease,
+        List<Departure> departures) {
 
     private static final int TIME_BASED_UUID_VERSION = 7;
 
@@ -41,7 +43,16 @@ public record ClusterState(
             List<UUID> departedHostIds,
             Topology topology,
             Plan plan) {
-        this(clusterId, replicationFactor, nextNodeId, nodes, departedHostIds, topology, plan, OptionalInt.empty());
+        this(
+                clusterId,
+                replicationFactor,
+                nextNodeId,
+                nodes,
+                departedHostIds,
+                topology,
+                plan,
+                OptionalInt.empty(),
+                List.of());
     }
 
     /** A version 7 UUID with the time {@code foundingMicros}. */
@@ -91,7 +102,15 @@ public record ClusterState(
 
     public ClusterState withNodes(List<Node> newNodes) {
         return new ClusterState(
-                clusterId, replicationFactor, nextNodeId, newNodes, departedHostIds, topology, plan, drainingRelease);
+                clusterId,
+                replicationFactor,
+                nextNodeId,
+                newNodes,
+                departedHostIds,
+                topology,
+                plan,
+                drainingRelease,
+                departures);
     }
 
     /** The finished share of the plan's moves while any node is joining, and otherwise 1. */
@@ -133,6 +152,29 @@ public record ClusterState(
                 .filter(node -> node.getAddress().equals(address))
                 .findFirst()
                 .orElse(null);
+    }
+
+    /** The ID of the newest member at {@code address}, or else of the node that has most recently left from it. */
+    public OptionalInt findLastNodeId(Address address) {
+        Node node = findNode(address);
+        return node != null
+                ? OptionalInt.of(node.id())
+                : departures.reversed().stream()
+                        .filter(departure -> departure.address().equals(address))
+                        .mapToInt(Departure::nodeId)
+                        .findFirst();
+    }
+
+    /** The address of a member, or of a node that has recently left. */
+    public @Nullable Address findLastAddress(int nodeId) {
+        Node node = findNode(nodeId);
+        return node != null
+                ? node.getAddress()
+                : departures.stream()
+                        .filter(departure -> departure.nodeId() == nodeId)
+                        .map(Departure::address)
+                        .findFirst()
+                        .orElse(null);
     }
 
     public Node getNode(int nodeId) {

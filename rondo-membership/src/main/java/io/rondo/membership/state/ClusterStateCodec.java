@@ -24,6 +24,8 @@ import java.util.stream.IntStream;
  * alters only nearby bytes, which keeps patches small.
  */
 public final class ClusterStateCodec {
+    private static final int NO_DRAINING_RELEASE = Integer.MAX_VALUE;
+
     private ClusterStateCodec() {}
 
     public static byte[] encode(ClusterState state) {
@@ -43,7 +45,11 @@ public final class ClusterStateCodec {
                     buffer,
                     state.nodes(),
                     (output, node) -> Wire.writeVarint(output, node.descriptor().release()));
-            state.drainingRelease().ifPresent(release -> Wire.writeVarint(buffer, release));
+            // Founders of different releases must encode the first state alike.
+            if (state.drainingRelease().isPresent() || !state.departures().isEmpty()) {
+                Wire.writeVarint(buffer, state.drainingRelease().orElse(NO_DRAINING_RELEASE));
+                Wire.writeList(buffer, state.departures(), ClusterStateCodec::writeDeparture);
+            }
         });
     }
 
@@ -68,8 +74,25 @@ public final class ClusterStateCodec {
                     departedHostIds,
                     new Topology(Math.toIntExact(value.version()), ranges, placements, losses),
                     plan,
-                    buffer.isReadable() ? OptionalInt.of(Wire.readIntVarint(buffer)) : OptionalInt.empty());
+                    readDrainingRelease(buffer),
+                    buffer.isReadable()
+                            ? List.copyOf(Wire.readList(buffer, ClusterStateCodec::readDeparture))
+                            : List.of());
         });
+    }
+
+    private static OptionalInt readDrainingRelease(ByteBuf buffer) {
+        int release = buffer.isReadable() ? Wire.readIntVarint(buffer) : NO_DRAINING_RELEASE;
+        return release == NO_DRAINING_RELEASE ? OptionalInt.empty() : OptionalInt.of(release);
+    }
+
+    private static void writeDeparture(ByteBuf buffer, Departure departure) {
+        Wire.writeVarint(buffer, departure.nodeId());
+        Encoding.writeAddress(buffer, departure.address());
+    }
+
+    private static Departure readDeparture(ByteBuf buffer) {
+        return new Departure(Wire.readIntVarint(buffer), Encoding.readAddress(buffer));
     }
 
     /** Release 0.4.0 ignores this list, and omits it from the states that it writes. */

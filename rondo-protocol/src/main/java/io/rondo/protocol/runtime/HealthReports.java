@@ -1,15 +1,15 @@
 package io.rondo.protocol.runtime;
 
-import java.util.function.ToLongFunction;
-import java.util.function.IntPredicate;
-import java.util.Comparator;
 import io.rondo.protocol.Settings;
 import io.rondo.protocol.api.ClientLoad;
 import io.rondo.protocol.message.HealthReport;
 import io.rondo.protocol.ring.NodeSet;
 import io.rondo.protocol.ring.Ring;
 import io.rondo.protocol.ring.Shards;
+import java.util.Comparator;
 import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -112,7 +112,8 @@ public final class HealthReports {
      * none. The nearest replica alone may be in this node's zone, and commits nothing.
      */
     long getMajorityRoundTripMicros(IntPredicate isMeasured) {
-        ToLongFunction<Integer> roundTripMicros = nodeId -> peers.getPeer(nodeId).roundTrip.getRecentMicros();
+        ToLongFunction<Integer> roundTripMicros =
+                nodeId -> peers.getPeer(nodeId).roundTrip.getRecentMicros();
         List<Integer> sortedNodeIds = getOtherReplicas().stream()
                 .filter(isMeasured)
                 .boxed()

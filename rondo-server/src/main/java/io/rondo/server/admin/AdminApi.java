@@ -1,6 +1,7 @@
 package io.rondo.server.admin;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import io.netty.handler.codec.http.HttpMethod;
@@ -167,11 +168,22 @@ public final class AdminApi {
         if (state == null) {
             return refuseAsNonMember();
         }
-        // The operation tells the ID of a node that has left from an unknown one.
-        boolean isAssignedId = name.matches(NODE_ID_PATTERN) && Integer.parseInt(name) < state.nextNodeId();
-        int nodeId =
-                isAssignedId ? Integer.parseInt(name) : getNode(state, name).id();
-        return runOperation(callback -> operation.start(nodeId, callback));
+        int nodeId = resolveNodeId(state, name);
+        HttpAnswer answer = runOperation(callback -> operation.start(nodeId, callback));
+        // The operation has refreshed the state, in which a new node may have the address of one that had left.
+        boolean isAddressReused =
+                state.findNode(nodeId) == null && resolveNodeId(requireNonNull(membership.getState()), name) != nodeId;
+        return isAddressReused ? changeNode(body, operation) : answer;
+    }
+
+    /** Also resolves the ID or the address of a node that has left. */
+    private static int resolveNodeId(ClusterState state, String name) {
+        if (!name.matches(NODE_ID_PATTERN)) {
+            return state.findLastNodeId(Addresses.parse(name, Addresses.PEER_PORT))
+                    .orElseGet(() -> getNode(state, name).id());
+        }
+        int nodeId = Integer.parseInt(name);
+        return nodeId < state.nextNodeId() ? nodeId : getNode(state, name).id();
     }
 
     /** A refusal has status 200 too, because its body may list ranges. */

@@ -1,6 +1,5 @@
 package io.rondo.simulator.scenario;
 
-import io.rondo.protocol.ring.NodeSet;
 import static io.rondo.protocol.api.Health.GOOD;
 import static io.rondo.protocol.api.Health.ISOLATED;
 import static io.rondo.protocol.api.Health.SLOW;
@@ -18,6 +17,7 @@ import io.rondo.protocol.api.ClientLoad;
 import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.api.Health;
 import io.rondo.protocol.host.Event;
+import io.rondo.protocol.ring.NodeSet;
 import io.rondo.protocol.ring.Ranges;
 import io.rondo.simulator.cluster.Packet;
 import io.rondo.simulator.cluster.SimulatedNetwork;
@@ -189,9 +189,11 @@ class SickNodeScenarioTest {
         Scenario zones = new Scenario(5, NodeSet.of(1, 2, 3, 4, 5), NodeSet.of(1, 2, 3));
         runLoadOnFiveReplicas(zones);
 
-        Predicate<Packet> isWithinZone = involving(1).and(involving(4)).or(involving(2).and(involving(5))).or(packet -> packet.sender().equals(packet.receiver()));
-        ContentionScenarioTest.delayPackets(
-                zones, isWithinZone.negate(), 80 * MILLISECOND);
+        Predicate<Packet> isWithinZone = involving(1)
+                .and(involving(4))
+                .or(involving(2).and(involving(5)))
+                .or(packet -> packet.sender().equals(packet.receiver()));
+        ContentionScenarioTest.delayPackets(zones, isWithinZone.negate(), 80 * MILLISECOND);
 
         assertThat(runLoadOnFiveReplicas(zones)).containsOnly(GOOD);
     }
@@ -301,7 +303,9 @@ class SickNodeScenarioTest {
             zones.append(1 + index % 5, TOKEN_A + index);
             zones.runFor(10 * MILLISECOND);
             results = IntStream.rangeClosed(1, 5)
-                    .mapToObj(nodeId -> zones.getEngine(nodeId).assessHealth(loads.getFirst()).health())
+                    .mapToObj(nodeId -> zones.getEngine(nodeId)
+                            .assessHealth(loads.getFirst())
+                            .health())
                     .toList();
         }
         return results;
