@@ -7,5 +7,7 @@
 - **Not a bug.** Of equal keys in a map literal, Rondo keeps the last. Cassandra kept the first of `{1: 1, 1: 2}` in one column and the last in another.
 - **Tests.** `EdgeCaseAnswersTest.refusesAbbreviatedYearOrInvalidTime` and `readsDateOrTime`.
 - **Cost.** A row that was written with such a key must be named with four digits, as in `'0015-01-27'`.
-  If an earlier release applied a request with such a literal, its resend gets `Invalid`, because it cannot be planned. A tester (a model) showed that. Its status can still be queried. The fix was kept, since the old error was silent.
-  `RequestRetentionIT.resendOfAShortDateThatThePreviousReleaseAppliedSucceeds` is expected to fail.
+- **Regression, fixed.** A tester (a model) showed that the resend of such a request got `Invalid` after an earlier release had applied it.
+  [The lookup of first answers](W18-resend-after-schema-change.md) now plans and binds under `LegacyValidation`, which accepts short years, short UUIDs in JSON, `counter_as_blob` of a bigint, `to_date(?)` and `token` of a long key. Such a plan never runs.
+  Release 0.4.0 has no command for a lookup, so while its nodes remain, such a request is submitted as an error, which uses up a new ID. Test: `RequestRetentionIT.resendThatOnlyThePreviousReleaseAcceptsGetsTheFirstAnswer`.
+- **What remains**, by reading. The lookup keeps the new limits on memory and computed values, which protect the heap. It also refuses a JSON object that repeats a member whose first value is invalid.

@@ -1,5 +1,6 @@
 package io.rondo.cli;
 
+import java.util.ArrayList;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,7 +14,6 @@ import com.datastax.oss.driver.api.core.cql.SimpleStatement;
 import com.datastax.oss.driver.api.core.servererrors.InvalidQueryException;
 import com.datastax.oss.driver.api.core.uuid.Uuids;
 import io.rondo.server.format.Json;
-import io.rondo.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -137,24 +137,43 @@ class RequestRetentionIT {
     }
 
     @Test
-    void resendOfAShortDateThatThePreviousReleaseAppliedSucceeds() throws Exception {
+    void resendThatOnlyThePreviousReleaseAcceptsGetsTheFirstAnswer() throws Exception {
         String launcher = RollingUpgradeIT.buildPreviousRelease("0.4.0");
-        String insert = "INSERT INTO game.days (day) VALUES ('15-01-27') USING REQUEST_ID " + createId(0);
+        String insert = "INSERT INTO game.days (day) VALUES ('15-01-27') USING REQUEST_ID ";
         try (TestCluster cluster = new TestCluster(directory.resolve("cluster"))) {
             runLauncher(launcher, cluster, "start --profile small --ranges 4 --base-address " + cluster.getHost(1));
+            UUID id = createId(0);
+            List<SimpleStatement> requests = Stream.of(
+                    SimpleStatement.newInstance("JSON '{\"k\": 0, \"day\": \"15-01-27\"}'"),
+                    SimpleStatement.newInstance("JSON ?", "{\"k\": 1, \"id\": \"1-2-3-4-5\"}"),
+                    SimpleStatement.newInstance("(k, day) VALUES (2, from_json(?))", "\"15-01-27\""),
+                    SimpleStatement.newInstance("(k, day) VALUES (3, to_date(?))", 0L),
+                    SimpleStatement.newInstance("(k, b) VALUES (4, counter_as_blob((bigint) 1))"))
+                    .map(values -> values.setQuery("INSERT INTO game.events " + values.getQuery() + " IF NOT EXISTS USING REQUEST_ID " + Uuids.timeBased()))
+                    .toList();
+            List<String> answers = new ArrayList<>();
             try (CqlSession session = cluster.connect(1)) {
                 createWallets(session);
                 session.execute("CREATE TABLE game.days (day date PRIMARY KEY)");
-                session.execute(insert);
+                session.execute(insert + id);
+                session.execute("CREATE TABLE game.events (k int PRIMARY KEY, day date, id uuid, b blob)");
+                session.execute("INSERT INTO game.events (k, b) VALUES (0, 0x01)");
+                requests.forEach(request -> answers.add(formatAnswer(session, request)));
+                session.execute("DELETE FROM game.events WHERE k = 0");
             }
             cluster.run("kill --all");
             cluster.run("start");
+
             try (CqlSession session = cluster.connect(1)) {
-                KnownBug.expectFailure(
-                        "W71",
-                        () -> assertThatCode(() -> session.execute(insert)).doesNotThrowAnyException());
+                assertThatCode(() -> session.execute(insert + id)).doesNotThrowAnyException();
+                assertThatThrownBy(() -> session.execute(insert + createId(0))).hasMessageContaining("Cannot parse");
+                assertThat(requests.stream().map(request -> formatAnswer(session, request))).containsExactlyElementsOf(answers);
             }
         }
+    }
+
+    private static String formatAnswer(CqlSession session, SimpleStatement request) {
+        return requireNonNull(session.execute(request).one()).getFormattedContents();
     }
 
     private static void runLauncher(String launcher, TestCluster cluster, String arguments)

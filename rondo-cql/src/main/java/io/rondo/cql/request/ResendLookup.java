@@ -1,5 +1,7 @@
 package io.rondo.cql.request;
 
+import java.util.function.Supplier;
+import io.rondo.cql.LegacyValidation;
 import io.rondo.cql.CqlException;
 import io.rondo.cql.StoredValue;
 import io.rondo.cql.auth.Grant;
@@ -20,7 +22,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Searches for the first answer of a request with an ID that this attempt has refused. It may have been valid under an earlier schema, at an
+ * Searches for the first answer of a request with an ID that this attempt has refused. It may have been valid under an earlier schema or release, at an
  * earlier time or on smaller rows. Its token, fingerprint and grants come from a plan under each of the {@link FormerSchemas}.
  */
 final class ResendLookup {
@@ -53,7 +55,7 @@ final class ResendLookup {
     static void answerRefusal(
             Request request, CqlException refusal, PreparedStatements statements, StoredValue<Schema> schema) {
         ResendLookup lookup = new ResendLookup(request, refusal);
-        if (request.isUpgradeComplete() && lookup.findStatements(statements)) {
+        if (lookup.findStatements(statements)) {
             request.runAtLowPriority(JobKind.LONG_TEXT, () -> lookup.startSearch(schema.getSnapshot()));
         } else {
             request.respondWithError(refusal);
@@ -128,7 +130,9 @@ final class ResendLookup {
     private void tryNextCandidate() {
         while (candidates.hasNext() && !request.isCancelled()) {
             try {
-                if (submitLookup(new StoredValue.Snapshot<>(schemaVersion, candidates.next()))) {
+                LegacyValidation validation = new LegacyValidation();
+var candidate = new StoredValue.Snapshot<>(schemaVersion, candidates.next());
+if (validation.callInScope(() -> submitLookup(candidate, validation))) {
                     return;
                 }
             } catch (CqlException e) {
@@ -138,7 +142,7 @@ final class ResendLookup {
         request.respondWithError(refusal);
     }
 
-    private boolean submitLookup(StoredValue.Snapshot<Schema> candidate) {
+    private boolean submitLookup(StoredValue.Snapshot<Schema> candidate, LegacyValidation validation) {
         IdentityHashMap<StatementSource, PlannedStatement> plans = new IdentityHashMap<>();
         List<PlannedStatement> statements = new ArrayList<>();
         for (StatementSource source : sources) {
@@ -164,9 +168,10 @@ final class ResendLookup {
                 schemaVersion,
                 values,
                 first == null ? List.of() : first.getPlanned().getResultColumns());
+Supplier<@Nullable CqlException> legacyRefusal = () -> validation.hasAcceptedInput() ? refusal : null;
         return request.findDenial() == null
                 && plan instanceof CommandPlan command
-                && command.lookUpOutcome(request, triedKeys, () -> request.runAtLowPriority(this::tryNextCandidate));
+                && (request.isUpgradeComplete() ? command.lookUpOutcome(request, triedKeys, legacyRefusal, () -> request.runAtLowPriority(this::tryNextCandidate)) : command.trySubmitRefusal(request, legacyRefusal));
     }
 
     private PlannedStatement planStatement(StatementSource source, StoredValue.Snapshot<Schema> candidate) {

@@ -1,5 +1,6 @@
 package io.rondo.cql.term;
 
+import io.rondo.cql.LegacyValidation;
 import static io.rondo.cql.CqlException.invalid;
 import static io.rondo.cql.CqlException.unsupported;
 
@@ -122,7 +123,7 @@ final class FunctionCalls {
 
     private Term compileInstantFunction(NativeType type, LongFunction<byte[]> ofUnixMillis) {
         checkArgumentCount(1);
-        if (type != NativeType.TIMEUUID && call.arguments().getFirst() instanceof Expression.Marker) {
+        if (type != NativeType.TIMEUUID && call.arguments().getFirst() instanceof Expression.Marker && !LegacyValidation.tryAcceptInput()) {
             throw invalid("The call of %s with a marker is ambiguous; add a type hint such as (timestamp) ?"
                     .formatted(call.function()));
         }
@@ -149,7 +150,9 @@ final class FunctionCalls {
                 if (value == null) {
                     return null;
                 }
-                Limits.check("length of the partition key", value.length, Limits.MAX_KEY_BYTES);
+                if (value.length > Limits.MAX_KEY_BYTES && !LegacyValidation.tryAcceptInput()) {
+Limits.check("length of the partition key", value.length, Limits.MAX_KEY_BYTES);
+}
                 values.add(value);
             }
             return Values.ofLong(Murmur3Partitioner.getToken(Partition.serializeKey(values)));
@@ -244,7 +247,7 @@ final class FunctionCalls {
         Term argument = call.arguments().getFirst() instanceof Expression.Literal
                 ? compileTypedArgument(NativeType.COUNTER)
                 : compileArgument(NativeType.COUNTER);
-        checkArgumentType(argument, argument.type() == NativeType.COUNTER);
+        checkArgumentType(argument, argument.type() == NativeType.COUNTER || (argument.type() == NativeType.BIGINT && LegacyValidation.tryAcceptInput()));
         return argument;
     }
 

@@ -1,5 +1,6 @@
 package io.rondo.cql.type;
 
+import io.rondo.cql.LegacyValidation;
 import static io.rondo.cql.CqlException.invalid;
 
 import io.rondo.cql.syntax.Expression.Literal;
@@ -144,7 +145,7 @@ public final class Literals {
     /** {@link UUID#fromString} alone pads groups that are too short. */
     private static UUID parseUuid(String text) {
         UUID uuid = UUID.fromString(text);
-        if (!uuid.toString().equalsIgnoreCase(text)) {
+        if (!uuid.toString().equalsIgnoreCase(text) && !LegacyValidation.tryAcceptInput()) {
             throw new IllegalArgumentException(text);
         }
         return uuid;
@@ -157,10 +158,9 @@ public final class Literals {
         return Boolean.parseBoolean(text);
     }
 
-    /** A timestamp without a zone is in UTC, so that it means the same on every node. */
     /** Refuses a year of fewer than four digits, as Cassandra does: 15-01-27 is not meant to be in the year 15. */
     private static LocalDate parseDate(String text) {
-        if (SHORT_YEAR.matcher(text).lookingAt()) {
+        if (SHORT_YEAR.matcher(text).lookingAt() && !LegacyValidation.tryAcceptInput()) {
             throw new IllegalArgumentException(text);
         }
         return text.startsWith("+") ? LocalDate.parse(text) : LocalDate.parse(text, DATE);
@@ -172,6 +172,7 @@ public final class Literals {
                 hasSeconds ? SINGLE_DIGIT_TIME_FIELD.matcher(text).replaceAll("0") : text);
     }
 
+    /** A timestamp without a zone is in UTC, so that it means the same on every node. */
     private static long parseTimestamp(String text) {
         Matcher parts = TIMESTAMP_PARTS.matcher(text);
         if (!parts.matches()) {

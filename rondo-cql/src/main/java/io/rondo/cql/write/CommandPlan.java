@@ -1,5 +1,7 @@
 package io.rondo.cql.write;
 
+import java.util.function.Supplier;
+import io.rondo.cql.LegacyValidation;
 import io.rondo.cql.CqlException;
 import io.rondo.cql.command.CommandResult;
 import io.rondo.cql.command.OutcomeLookup;
@@ -79,9 +81,10 @@ public abstract sealed class CommandPlan implements Plan permits WritePlan, Tran
      * Answers {@code execution} from the stored outcome of its request ID, or else runs {@code onAbsent}. The request is never applied.
      *
      * @param triedKeys those of the earlier lookups for {@code execution}, to which this one is added
+     * @param legacyRefusal gives the error of the request once it has needed {@link LegacyValidation}, and otherwise null
      * @return false if there is nothing new to look up; {@code onAbsent} then does not run
      */
-    public final boolean lookUpOutcome(Execution execution, Set<LookupKey> triedKeys, Runnable onAbsent) {
+    public final boolean lookUpOutcome(Execution execution, Set<LookupKey> triedKeys, Supplier<@Nullable CqlException> legacyRefusal, Runnable onAbsent) {
         RequestId requestId = getSubmitter().bindRequestId(execution);
         if (requestId == null) {
             return false;
@@ -90,11 +93,27 @@ public abstract sealed class CommandPlan implements Plan permits WritePlan, Tran
         if (key == null || !triedKeys.add(key)) {
             return false;
         }
+        CqlException bindError = findBindError(execution);
         ResultCallback callback = new ResultCallback(
                 execution, CqlException::ofWriteFailure, result -> formatFirstAnswer(execution, result));
         new OutcomeLookup(requestId, callback, onAbsent)
-                .submit(execution, key.token(), getSubmitter().createFingerprint(execution), findBindError(execution));
+                .submit(execution, key.token(), getSubmitter().createFingerprint(execution), bindError == null ? legacyRefusal.get() : bindError);
         return true;
+    }
+
+    /**
+     * Replaces {@link #lookUpOutcome} beside nodes of release 0.4.0, which lack its command. Repeats a stored outcome too, but otherwise
+     * stores the error of {@code legacyRefusal}. Returns false if nothing was submitted.
+     */
+    public final boolean trySubmitRefusal(Execution execution, Supplier<@Nullable CqlException> legacyRefusal) {
+        RequestId requestId = getSubmitter().bindRequestId(execution);
+        long[] tokens = bindOrReport(execution, new VolatileValues(List.of())).tokens();
+        CqlException refusal = legacyRefusal.get();
+        if (requestId == null || tokens.length == 0 || refusal == null) {
+            return false;
+        }
+        getSubmitter().submit(execution, requestId, tokens, WriteProgram.ofBindError(refusal), false, result -> formatFirstAnswer(execution, result));
+return true;
     }
 
     /** Null if the request names no partition. Throws if its partition keys are invalid. */
@@ -145,9 +164,9 @@ public abstract sealed class CommandPlan implements Plan permits WritePlan, Tran
         ResultContext context = result.context() == null ? null : ResultContext.decode(result.context());
         CommandPlan plan = context == null ? this : getSource().planner().apply(context.decodeSchema());
         VolatileValues volatileValues = new VolatileValues(context == null ? List.of() : context.volatileValues());
-        Result answer = plan.bind(execution, ProgramBuilder.take(execution), volatileValues)
+        Result answer = new LegacyValidation().callInScope(() -> plan.bind(execution, ProgramBuilder.take(execution), volatileValues)
                 .formatter()
-                .apply(result);
+                .apply(result));
         List<ColumnSpec> preparedColumns = execution.getPreparedColumns();
         return answer instanceof Result.Rows rows && !preparedColumns.isEmpty()
                 ? rows.projectColumns(preparedColumns, plan.findPrimaryKeyNames(), findPrimaryKeyNames())

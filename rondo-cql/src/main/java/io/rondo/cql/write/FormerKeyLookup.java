@@ -74,7 +74,7 @@ final class FormerKeyLookup {
     }
 
     private void lookUpNext() {
-        if (!remainingPlans.remove().lookUpOutcome(execution, triedKeys, this::onAbsent)) {
+        if (!remainingPlans.remove().lookUpOutcome(execution, triedKeys, () -> null, this::onAbsent)) {
             onAbsent();
         }
     }
