@@ -5,5 +5,7 @@
 - **Cause:** The first fetch ended among the expired rows. The next read the newer static row, but only the rows after that position.
 - **Fix:** If several fetches of a partition show no live row, `ScanSource` reads it again in one piece. Comparing the static rows would miss a row that moves behind the scan. Expired rows that do not fit one read are deleted first.
 - **Tests:** `ScanTest.staticOnlyRowIsFromOneInstant` and `rowThatMovesBehindAScanYieldsNoStaticOnlyRow` fail without the fix.
-- **Cost:** One more read of such a partition. If it holds over 16 MiB of cells of dropped columns, or of expired rows while nodes of 0.4.0 remain, it is read in passes until its frontier has not risen between the starts of two, as in `OptimisticSnapshot`. Such a scan can time out while any table is being written under the partition's token.
+- **Cost:** One more read of such a partition. If it holds over 16 MiB of cells of dropped columns, or of expired rows while nodes of 0.4.0 remain, it is read in passes until its frontier has not risen between the starts of two, as in `OptimisticSnapshot`.
 - **Regression, fixed:** At first that scan always timed out. A tester (a model) showed it. Test: `ScanTest.staticOnlyRowIsReturnedAfterRowsOfADroppedColumn`.
+- **Regression, fixed:** It still timed out while its token was being written. The scan now removes the cells of dropped columns, as the sweep would, until one read covers the partition. Test: `ScanTest.scanPassesRowsOfADroppedColumnWhileTheirTokenIsWritten`.
+- **What remains:** It removes nothing while nodes of 0.4.0 remain, or while a majority of some range has not confirmed the last schema fence, because a statement could still read the column.

@@ -1,5 +1,6 @@
 package io.rondo.cql.plan;
 
+import java.util.concurrent.CompletableFuture;
 import io.rondo.cql.CqlException;
 import io.rondo.cql.horizon.InheritedHorizon;
 import io.rondo.cql.schema.Schema;
@@ -75,6 +76,11 @@ public interface Execution {
     /** The newest schema that the node knows. */
     default Schema getSchema() {
         return Schema.EMPTY;
+    }
+
+    /** Whether every majority of every range stores the schema fence {@code version}, so that no statement can use an older table. */
+    default CompletableFuture<Boolean> checkSchemaCoverage(long version) {
+        return CompletableFuture.completedFuture(false);
     }
 
     /** Runs {@code fetch} once this execution may hold {@code byteCount} bytes of stored rows, or fails it as overloaded. */

@@ -12,12 +12,12 @@ import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
 /** Finds the rows that still store cells of dropped columns. */
-final class DroppedCells {
+public final class DroppedCells {
     private static final int MAX_ROWS_PER_COMMAND = 64;
 
     private DroppedCells() {}
 
-    static Stream<PruneCommand> createCommands(Schema schema, List<Row> rows) {
+    public static Stream<PruneCommand> createCommands(Schema schema, List<Row> rows) {
         return schema.getTables()
                 .filter(table -> table.columns().size() < table.nextColumnId())
                 .flatMap(table -> createCommands(table, rows));

@@ -1,5 +1,6 @@
 package io.rondo.cql.reclaim;
 
+import io.rondo.protocol.api.Command;
 import io.rondo.cql.command.ReclaimCommand;
 import io.rondo.protocol.api.Callback;
 import io.rondo.protocol.api.Database;
@@ -67,7 +68,7 @@ public final class ExpiredRows {
 
     /** Submits one command at a time, and tells {@code continuation} whether all have succeeded. */
     public static void submitInTurn(
-            Database database, Iterator<ReclaimCommand> commands, Consumer<Boolean> continuation) {
+            Database database, Iterator<? extends Command> commands, Consumer<Boolean> continuation) {
         if (!commands.hasNext()) {
             continuation.accept(true);
             return;

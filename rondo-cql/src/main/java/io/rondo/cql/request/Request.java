@@ -498,6 +498,11 @@ final class Request extends BoundedExecution {
     }
 
     @Override
+    public CompletableFuture<Boolean> checkSchemaCoverage(long version) {
+        return environment.cluster().checkSchemaCoverage(version);
+    }
+
+    @Override
     public void reserveReadBytes(long byteCount, Runnable fetch) {
         // Drivers need the system tables to connect.
         if (isOnSystemTable()) {

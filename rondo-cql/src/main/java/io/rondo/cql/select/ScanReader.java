@@ -1,5 +1,11 @@
 package io.rondo.cql.select;
 
+import io.rondo.protocol.api.Database;
+import io.rondo.cql.reclaim.DroppedCells;
+import io.rondo.cql.command.PruneCommand;
+import io.rondo.cql.schema.Schema;
+import io.rondo.protocol.api.Command;
+import io.rondo.protocol.row.Page;
 import io.rondo.cql.CqlException;
 import io.rondo.cql.command.ReclaimCommand;
 import io.rondo.cql.plan.Execution;
@@ -122,8 +128,29 @@ final class ScanReader implements Callback<List<ReadResult>> {
                                 List.of(result.pages().getLast()), result.committedMicros(), result.observedMicros()),
                         source.hasRestartedPartition() ? 1 : ReclaimCommand.MIN_INTERVAL_ROWS));
             }
-            ExpiredRows.submitInTurn(execution.getDatabase(), commands.iterator(), isDone -> isReclaiming = !isDone);
+            if (commands.isEmpty() && source.hasRestartedPartition()) {
+                pruneDroppedCells(results.getFirst().pages().getLast());
+            } else {
+                submitReclamation(execution.getDatabase(), commands);
+            }
         }
+    }
+
+    /** Shrinks the partition until one read covers it, because passes over a token that is being written never end. */
+    private void pruneDroppedCells(Page page) {
+        Schema schema = execution.getSchema();
+        List<PruneCommand> commands = DroppedCells.createCommands(schema, page.rows()).toList();
+        if (commands.isEmpty()) {
+            isReclaiming = false;
+            return;
+        }
+        Database database = execution.getDatabase();
+        var _ = execution.checkSchemaCoverage(schema.fenceVersion()).exceptionally(_ -> false)
+                .thenAccept(isCovered -> submitReclamation(database, isCovered ? commands : List.of()));
+    }
+
+    private void submitReclamation(Database database, List<? extends Command> commands) {
+        ExpiredRows.submitInTurn(database, commands.iterator(), isDone -> isReclaiming = !isDone);
     }
 
     private void reserveAndFetch() {

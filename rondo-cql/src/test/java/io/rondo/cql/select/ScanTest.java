@@ -1,5 +1,6 @@
 package io.rondo.cql.select;
 
+import io.rondo.testing.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rondo.cql.plan.PeakBytes;
@@ -110,6 +111,25 @@ class ScanTest {
         database.setReadListener(readCount -> assertThat(readCount).isLessThan(1000));
 
         assertThat(session.runPaged("SELECT c, s FROM t", 100)).containsExactly("null, 0");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void scanPassesRowsOfADroppedColumnWhileTheirTokenIsWritten(boolean isSchemaCovered) {
+        IntStream.range(0, 40).forEach(index -> session.run("UPDATE t SET s = 0, b = ? WHERE k = 1 AND c = " + index, new byte[900_000]));
+        session.define("ALTER TABLE t DROP b");
+        session.setSchemaCovered(isSchemaCovered);
+        int maxReadCount = database.getReadCount() + 200;
+        database.setReadListener(readCount -> {
+            assertThat(readCount).isLessThan(maxReadCount);
+            session.run("UPDATE t SET s = 1 WHERE k = 1");
+        });
+
+        if (isSchemaCovered) {
+assertThat(session.runPaged("SELECT c, s FROM t", 100)).containsExactly("null, 1");
+} else {
+KnownBug.expectFailure("W66", () -> assertThat(session.runPaged("SELECT c, s FROM t", 100)).containsExactly("null, 1"));
+}
     }
 
     @Test

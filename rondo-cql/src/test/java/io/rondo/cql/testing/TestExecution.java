@@ -1,5 +1,7 @@
 package io.rondo.cql.testing;
 
+import io.rondo.cql.schema.Schema;
+import java.util.concurrent.CompletableFuture;
 import io.rondo.cql.CqlException;
 import io.rondo.cql.horizon.InheritedHorizon;
 import io.rondo.cql.plan.Execution;
@@ -25,6 +27,8 @@ public record TestExecution(
         Clock getClock,
         boolean isUpgradeComplete,
         boolean supportsRelease06,
+        Schema getSchema,
+boolean isSchemaCovered,
         WriteStamp getStamp,
         List<Object> answers)
         implements Execution, StampedFrame {
@@ -36,6 +40,11 @@ public record TestExecution(
     @Override
     public void fail(CqlException error) {
         answers.add(error);
+    }
+
+    @Override
+    public CompletableFuture<Boolean> checkSchemaCoverage(long version) {
+        return CompletableFuture.completedFuture(isSchemaCovered);
     }
 
     @Override

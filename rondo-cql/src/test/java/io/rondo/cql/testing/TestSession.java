@@ -35,6 +35,7 @@ public final class TestSession {
     private final CheckedDatabase database = new CheckedDatabase();
     private Schema schema = Schema.EMPTY;
     private boolean isUpgradeComplete = true;
+    private boolean isSchemaCovered;
     private boolean supportsRelease06 = true;
     private WriteStamp writeStamp;
     private InheritedHorizon inheritedHorizon = InheritedHorizon.NONE;
@@ -72,6 +73,10 @@ public final class TestSession {
     public void sweep() {
         Sweeper sweeper = new Sweeper(database, CheckedDatabase.RANGES, 1, database, _ -> true, () -> schema);
         IntStream.range(0, 1000).forEach(_ -> sweeper.runStep(StorageUsage.EMPTY));
+    }
+
+    public void setSchemaCovered(boolean isCovered) {
+        isSchemaCovered = isCovered;
     }
 
     public void define(String cql) {
@@ -134,7 +139,7 @@ public final class TestSession {
                 database,
                 isUpgradeComplete,
                 isUpgradeComplete && supportsRelease06,
-                writeStamp,
+schema, isSchemaCovered, writeStamp,
                 new ArrayList<>());
         plan.execute(execution);
         assertThat(execution.answers()).hasSize(1);
