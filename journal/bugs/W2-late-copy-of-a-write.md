@@ -77,8 +77,8 @@ The tester's script sold 18 items twice before, and none in two runs after. Test
 - Counter updates have a receipt only from [Python](W64-resent-counter-update.md). Other drivers resend one only if the application wrongly marks it as idempotent.
 - A copy from Java or gocql runs again if its rows are unchanged and the first response was sent. A tester (a model) marked a swap as idempotent, and speculation swapped twice.
   Refusing that would make every repeated `v = v + 1` of a correct application depend on a resend.
-- gocql takes a batch's timestamp after it has waited for a `PREPARE`, even if it has abandoned the batch meanwhile. That frame is a new write in every respect. A late batch also passes if it is its connection's first write, since it then equals one of a slow clock (`batchOfGocqlWithASlowClockIsResent`).
-- A Node.js batch that gets `UNPREPARED` from three nodes in turn has four timestamps. If the first two connections stall, the first copy shares no receipt with the third. This has no test.
+- gocql takes a batch's timestamp after it has waited for a `PREPARE`, even if it has abandoned the batch meanwhile. That frame is a new write in every respect. A late batch also passes if it is its connection's first write, since it then equals one of a slow clock (`batchOfGocqlWithASlowClockIsResent`). Test: `abandonedBatchOfGocqlThatDoesNotAppearLateUndoesNothing`.
+- A Node.js batch that gets `UNPREPARED` from three nodes in turn has four timestamps. If the first two connections stall, the first copy shares no receipt with the third. Test: `batchOfNodeJsThatTwoStalledNodesHadToPrepareUndoesNothing`.
 - Until every node runs 0.6.0, there are no receipts.
 
 ## Cost

@@ -1,5 +1,6 @@
 package io.rondo.server.client;
 
+import io.rondo.testing.KnownBug;
 import static io.rondo.server.client.NativeProtocolTest.assertError;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -95,6 +96,25 @@ class AccessControlTest {
         run(admin, "GRANT SELECT ON ks.t TO app");
         assertThat(((Rows) user.query(update)).getData().element().getLast().getInt())
                 .isEqualTo(5);
+    }
+
+    @Test
+    void creatorHasItsGrantsAfterRepeatingAnInterruptedCreation() throws IOException {
+        String create = "CREATE TABLE IF NOT EXISTS ks.interrupted (k int PRIMARY KEY)";
+        run(admin, "GRANT CREATE ON KEYSPACE ks TO app");
+        MemoryRegister roles = cluster.nodes.getFirst().rolesRegister;
+        roles.isAvailable = false;
+        try {
+            user.query(create);
+        } finally {
+            roles.isAvailable = true;
+        }
+        run(user, create);
+
+        Message response = user.query("SELECT * FROM ks.interrupted WHERE k = 1");
+
+        run(admin, "DROP TABLE ks.interrupted");
+        KnownBug.expectFailure("U47", () -> assertThat(response).isInstanceOf(Rows.class));
     }
 
     @Test

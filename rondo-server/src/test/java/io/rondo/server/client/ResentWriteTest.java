@@ -193,6 +193,55 @@ class ResentWriteTest {
         KnownBug.expectFailure("W2", () -> assertThat(values).containsExactly("b"));
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void abandonedBatchOfGocqlThatDoesNotAppearLateUndoesNothing(boolean isFirstWrite) throws IOException {
+        connectDriver(GOCQL);
+        if (!isFirstWrite) {
+            assertThat(send(stalled, "DELETE FROM ks.t WHERE k = 2", 1)).isInstanceOf(Result.class);
+        }
+        long delayMicros = isFirstWrite ? 1_000_000 : 1000;
+        long startMicros = cluster.clusterMicros.getAsLong();
+        cluster.clusterMicros = () -> startMicros;
+        assertThat(healthy.call(createBatch(SET_A, 20))).isInstanceOf(Result.class);
+        applyWrite(SET_B, 30);
+        cluster.clusterMicros = () -> startMicros + delayMicros;
+
+        Message response = stalled.call(createBatch(SET_A, 10));
+        for (int retry = 0; retry < 3 && response instanceof Unprepared; retry++) {
+            response = stalled.call(createBatch(SET_A, delayMicros + retry));
+        }
+
+        List<String> values = readValues();
+        KnownBug.expectFailure("W2", () -> assertThat(values).containsExactly("b"));
+    }
+
+    @Test
+    void batchOfNodeJsThatTwoStalledNodesHadToPrepareUndoesNothing() throws Exception {
+        connectDriver(NODE);
+        byte[] id;
+        try (TestCluster other = new TestCluster(1, TestCluster.DEFAULT_LIMITS);
+                RawClient client = RawClient.start(other.nodes.getFirst().address)) {
+            client.createTestTable();
+            id = prepareStatement(client, SET_A);
+        }
+        // After each preparation, the driver renews the timestamp, and sends that one to the next node too.
+        try (RawClient secondStalled = openConnection(2, NODE, "client")) {
+            long timestamp = 10;
+            for (RawClient client : List.of(stalled, secondStalled, healthy)) {
+                assertThat(client.call(createBatch(id, timestamp++))).isInstanceOf(Unprepared.class);
+                assertThat(prepareStatement(client, SET_A)).isEqualTo(id);
+            }
+        }
+        assertThat(healthy.call(createBatch(id, 13))).isInstanceOf(Result.class);
+        applyWrite(SET_B, 20);
+
+        stalled.call(createBatch(id, 11));
+
+        List<String> values = readValues();
+        KnownBug.expectFailure("W2", () -> assertThat(values).containsExactly("b"));
+    }
+
     @Test
     void equalBatchInBetweenHidesNoCopyOfNodeJs() throws IOException {
         connectDriver(NODE);
