@@ -1,6 +1,5 @@
 package io.rondo.cli;
 
-import java.util.ArrayList;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -17,6 +16,7 @@ import io.rondo.server.format.Json;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.Stream;
@@ -144,12 +144,13 @@ class RequestRetentionIT {
             runLauncher(launcher, cluster, "start --profile small --ranges 4 --base-address " + cluster.getHost(1));
             UUID id = createId(0);
             List<SimpleStatement> requests = Stream.of(
-                    SimpleStatement.newInstance("JSON '{\"k\": 0, \"day\": \"15-01-27\"}'"),
-                    SimpleStatement.newInstance("JSON ?", "{\"k\": 1, \"id\": \"1-2-3-4-5\"}"),
-                    SimpleStatement.newInstance("(k, day) VALUES (2, from_json(?))", "\"15-01-27\""),
-                    SimpleStatement.newInstance("(k, day) VALUES (3, to_date(?))", 0L),
-                    SimpleStatement.newInstance("(k, b) VALUES (4, counter_as_blob((bigint) 1))"))
-                    .map(values -> values.setQuery("INSERT INTO game.events " + values.getQuery() + " IF NOT EXISTS USING REQUEST_ID " + Uuids.timeBased()))
+                            SimpleStatement.newInstance("JSON '{\"k\": 0, \"day\": \"15-01-27\"}'"),
+                            SimpleStatement.newInstance("JSON ?", "{\"k\": 1, \"id\": \"1-2-3-4-5\"}"),
+                            SimpleStatement.newInstance("(k, day) VALUES (2, from_json(?))", "\"15-01-27\""),
+                            SimpleStatement.newInstance("(k, day) VALUES (3, to_date(?))", 0L),
+                            SimpleStatement.newInstance("(k, b) VALUES (4, counter_as_blob((bigint) 1))"))
+                    .map(values -> values.setQuery("INSERT INTO game.events " + values.getQuery()
+                            + " IF NOT EXISTS USING REQUEST_ID " + Uuids.timeBased()))
                     .toList();
             List<String> answers = new ArrayList<>();
             try (CqlSession session = cluster.connect(1)) {
@@ -167,7 +168,8 @@ class RequestRetentionIT {
             try (CqlSession session = cluster.connect(1)) {
                 assertThatCode(() -> session.execute(insert + id)).doesNotThrowAnyException();
                 assertThatThrownBy(() -> session.execute(insert + createId(0))).hasMessageContaining("Cannot parse");
-                assertThat(requests.stream().map(request -> formatAnswer(session, request))).containsExactlyElementsOf(answers);
+                assertThat(requests.stream().map(request -> formatAnswer(session, request)))
+                        .containsExactlyElementsOf(answers);
             }
         }
     }

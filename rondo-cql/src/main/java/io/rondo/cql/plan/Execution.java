@@ -1,6 +1,5 @@
 package io.rondo.cql.plan;
 
-import java.util.concurrent.CompletableFuture;
 import io.rondo.cql.CqlException;
 import io.rondo.cql.horizon.InheritedHorizon;
 import io.rondo.cql.schema.Schema;
@@ -10,6 +9,7 @@ import io.rondo.protocol.api.Database;
 import io.rondo.protocol.host.Clock;
 import io.rondo.protocol.ring.Ranges;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** One run of a {@link Plan}: its inputs, its environment and the receiver of its answer. */

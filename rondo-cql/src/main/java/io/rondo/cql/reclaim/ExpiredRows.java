@@ -1,8 +1,8 @@
 package io.rondo.cql.reclaim;
 
-import io.rondo.protocol.api.Command;
 import io.rondo.cql.command.ReclaimCommand;
 import io.rondo.protocol.api.Callback;
+import io.rondo.protocol.api.Command;
 import io.rondo.protocol.api.Database;
 import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.api.ReadResult;

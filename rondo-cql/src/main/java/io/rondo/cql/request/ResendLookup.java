@@ -1,8 +1,7 @@
 package io.rondo.cql.request;
 
-import java.util.function.Supplier;
-import io.rondo.cql.LegacyValidation;
 import io.rondo.cql.CqlException;
+import io.rondo.cql.LegacyValidation;
 import io.rondo.cql.StoredValue;
 import io.rondo.cql.auth.Grant;
 import io.rondo.cql.plan.Plan;
@@ -18,6 +17,7 @@ import java.util.IdentityHashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -131,8 +131,8 @@ final class ResendLookup {
         while (candidates.hasNext() && !request.isCancelled()) {
             try {
                 LegacyValidation validation = new LegacyValidation();
-var candidate = new StoredValue.Snapshot<>(schemaVersion, candidates.next());
-if (validation.callInScope(() -> submitLookup(candidate, validation))) {
+                var candidate = new StoredValue.Snapshot<>(schemaVersion, candidates.next());
+                if (validation.callInScope(() -> submitLookup(candidate, validation))) {
                     return;
                 }
             } catch (CqlException e) {
@@ -168,10 +168,16 @@ if (validation.callInScope(() -> submitLookup(candidate, validation))) {
                 schemaVersion,
                 values,
                 first == null ? List.of() : first.getPlanned().getResultColumns());
-Supplier<@Nullable CqlException> legacyRefusal = () -> validation.hasAcceptedInput() ? refusal : null;
+        Supplier<@Nullable CqlException> legacyRefusal = () -> validation.hasAcceptedInput() ? refusal : null;
         return request.findDenial() == null
                 && plan instanceof CommandPlan command
-                && (request.isUpgradeComplete() ? command.lookUpOutcome(request, triedKeys, legacyRefusal, () -> request.runAtLowPriority(this::tryNextCandidate)) : command.trySubmitRefusal(request, legacyRefusal));
+                && (request.isUpgradeComplete()
+                        ? command.lookUpOutcome(
+                                request,
+                                triedKeys,
+                                legacyRefusal,
+                                () -> request.runAtLowPriority(this::tryNextCandidate))
+                        : command.trySubmitRefusal(request, legacyRefusal));
     }
 
     private PlannedStatement planStatement(StatementSource source, StoredValue.Snapshot<Schema> candidate) {

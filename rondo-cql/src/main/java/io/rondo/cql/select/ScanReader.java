@@ -1,21 +1,21 @@
 package io.rondo.cql.select;
 
-import io.rondo.protocol.api.Database;
-import io.rondo.cql.reclaim.DroppedCells;
-import io.rondo.cql.command.PruneCommand;
-import io.rondo.cql.schema.Schema;
-import io.rondo.protocol.api.Command;
-import io.rondo.protocol.row.Page;
 import io.rondo.cql.CqlException;
+import io.rondo.cql.command.PruneCommand;
 import io.rondo.cql.command.ReclaimCommand;
 import io.rondo.cql.plan.Execution;
 import io.rondo.cql.plan.Result;
 import io.rondo.cql.priority.Costs;
 import io.rondo.cql.priority.LowPriorityThread;
+import io.rondo.cql.reclaim.DroppedCells;
 import io.rondo.cql.reclaim.ExpiredRows;
+import io.rondo.cql.schema.Schema;
 import io.rondo.protocol.api.Callback;
+import io.rondo.protocol.api.Command;
+import io.rondo.protocol.api.Database;
 import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.api.ReadResult;
+import io.rondo.protocol.row.Page;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -139,13 +139,16 @@ final class ScanReader implements Callback<List<ReadResult>> {
     /** Shrinks the partition until one read covers it, because passes over a token that is being written never end. */
     private void pruneDroppedCells(Page page) {
         Schema schema = execution.getSchema();
-        List<PruneCommand> commands = DroppedCells.createCommands(schema, page.rows()).toList();
+        List<PruneCommand> commands =
+                DroppedCells.createCommands(schema, page.rows()).toList();
         if (commands.isEmpty()) {
             isReclaiming = false;
             return;
         }
         Database database = execution.getDatabase();
-        var _ = execution.checkSchemaCoverage(schema.fenceVersion()).exceptionally(_ -> false)
+        var _ = execution
+                .checkSchemaCoverage(schema.fenceVersion())
+                .exceptionally(_ -> false)
                 .thenAccept(isCovered -> submitReclamation(database, isCovered ? commands : List.of()));
     }
 

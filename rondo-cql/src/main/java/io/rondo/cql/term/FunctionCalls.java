@@ -1,10 +1,10 @@
 package io.rondo.cql.term;
 
-import io.rondo.cql.LegacyValidation;
 import static io.rondo.cql.CqlException.invalid;
 import static io.rondo.cql.CqlException.unsupported;
 
 import io.rondo.cql.CqlException;
+import io.rondo.cql.LegacyValidation;
 import io.rondo.cql.Murmur3Partitioner;
 import io.rondo.cql.UnknownNameException;
 import io.rondo.cql.row.Cell;
@@ -123,7 +123,9 @@ final class FunctionCalls {
 
     private Term compileInstantFunction(NativeType type, LongFunction<byte[]> ofUnixMillis) {
         checkArgumentCount(1);
-        if (type != NativeType.TIMEUUID && call.arguments().getFirst() instanceof Expression.Marker && !LegacyValidation.tryAcceptInput()) {
+        if (type != NativeType.TIMEUUID
+                && call.arguments().getFirst() instanceof Expression.Marker
+                && !LegacyValidation.tryAcceptInput()) {
             throw invalid("The call of %s with a marker is ambiguous; add a type hint such as (timestamp) ?"
                     .formatted(call.function()));
         }
@@ -151,8 +153,8 @@ final class FunctionCalls {
                     return null;
                 }
                 if (value.length > Limits.MAX_KEY_BYTES && !LegacyValidation.tryAcceptInput()) {
-Limits.check("length of the partition key", value.length, Limits.MAX_KEY_BYTES);
-}
+                    Limits.check("length of the partition key", value.length, Limits.MAX_KEY_BYTES);
+                }
                 values.add(value);
             }
             return Values.ofLong(Murmur3Partitioner.getToken(Partition.serializeKey(values)));
@@ -247,7 +249,10 @@ Limits.check("length of the partition key", value.length, Limits.MAX_KEY_BYTES);
         Term argument = call.arguments().getFirst() instanceof Expression.Literal
                 ? compileTypedArgument(NativeType.COUNTER)
                 : compileArgument(NativeType.COUNTER);
-        checkArgumentType(argument, argument.type() == NativeType.COUNTER || (argument.type() == NativeType.BIGINT && LegacyValidation.tryAcceptInput()));
+        checkArgumentType(
+                argument,
+                argument.type() == NativeType.COUNTER
+                        || (argument.type() == NativeType.BIGINT && LegacyValidation.tryAcceptInput()));
         return argument;
     }
 

@@ -1,8 +1,8 @@
 package io.rondo.cql.type;
 
-import io.rondo.cql.LegacyValidation;
 import static io.rondo.cql.CqlException.invalid;
 
+import io.rondo.cql.LegacyValidation;
 import io.rondo.cql.syntax.Expression.Literal;
 import java.math.BigDecimal;
 import java.math.BigInteger;

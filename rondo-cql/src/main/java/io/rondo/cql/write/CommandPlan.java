@@ -1,8 +1,7 @@
 package io.rondo.cql.write;
 
-import java.util.function.Supplier;
-import io.rondo.cql.LegacyValidation;
 import io.rondo.cql.CqlException;
+import io.rondo.cql.LegacyValidation;
 import io.rondo.cql.command.CommandResult;
 import io.rondo.cql.command.OutcomeLookup;
 import io.rondo.cql.command.RequestId;
@@ -22,6 +21,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -84,7 +84,11 @@ public abstract sealed class CommandPlan implements Plan permits WritePlan, Tran
      * @param legacyRefusal gives the error of the request once it has needed {@link LegacyValidation}, and otherwise null
      * @return false if there is nothing new to look up; {@code onAbsent} then does not run
      */
-    public final boolean lookUpOutcome(Execution execution, Set<LookupKey> triedKeys, Supplier<@Nullable CqlException> legacyRefusal, Runnable onAbsent) {
+    public final boolean lookUpOutcome(
+            Execution execution,
+            Set<LookupKey> triedKeys,
+            Supplier<@Nullable CqlException> legacyRefusal,
+            Runnable onAbsent) {
         RequestId requestId = getSubmitter().bindRequestId(execution);
         if (requestId == null) {
             return false;
@@ -97,7 +101,11 @@ public abstract sealed class CommandPlan implements Plan permits WritePlan, Tran
         ResultCallback callback = new ResultCallback(
                 execution, CqlException::ofWriteFailure, result -> formatFirstAnswer(execution, result));
         new OutcomeLookup(requestId, callback, onAbsent)
-                .submit(execution, key.token(), getSubmitter().createFingerprint(execution), bindError == null ? legacyRefusal.get() : bindError);
+                .submit(
+                        execution,
+                        key.token(),
+                        getSubmitter().createFingerprint(execution),
+                        bindError == null ? legacyRefusal.get() : bindError);
         return true;
     }
 
@@ -112,8 +120,15 @@ public abstract sealed class CommandPlan implements Plan permits WritePlan, Tran
         if (requestId == null || tokens.length == 0 || refusal == null) {
             return false;
         }
-        getSubmitter().submit(execution, requestId, tokens, WriteProgram.ofBindError(refusal), false, result -> formatFirstAnswer(execution, result));
-return true;
+        getSubmitter()
+                .submit(
+                        execution,
+                        requestId,
+                        tokens,
+                        WriteProgram.ofBindError(refusal),
+                        false,
+                        result -> formatFirstAnswer(execution, result));
+        return true;
     }
 
     /** Null if the request names no partition. Throws if its partition keys are invalid. */
@@ -164,9 +179,10 @@ return true;
         ResultContext context = result.context() == null ? null : ResultContext.decode(result.context());
         CommandPlan plan = context == null ? this : getSource().planner().apply(context.decodeSchema());
         VolatileValues volatileValues = new VolatileValues(context == null ? List.of() : context.volatileValues());
-        Result answer = new LegacyValidation().callInScope(() -> plan.bind(execution, ProgramBuilder.take(execution), volatileValues)
-                .formatter()
-                .apply(result));
+        Result answer = new LegacyValidation()
+                .callInScope(() -> plan.bind(execution, ProgramBuilder.take(execution), volatileValues)
+                        .formatter()
+                        .apply(result));
         List<ColumnSpec> preparedColumns = execution.getPreparedColumns();
         return answer instanceof Result.Rows rows && !preparedColumns.isEmpty()
                 ? rows.projectColumns(preparedColumns, plan.findPrimaryKeyNames(), findPrimaryKeyNames())

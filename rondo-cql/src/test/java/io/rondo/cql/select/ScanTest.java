@@ -1,6 +1,5 @@
 package io.rondo.cql.select;
 
-import io.rondo.testing.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rondo.cql.plan.PeakBytes;
@@ -12,6 +11,7 @@ import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.api.ReadResult;
 import io.rondo.protocol.row.Page;
 import io.rondo.protocol.row.Row;
+import io.rondo.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -116,7 +116,9 @@ class ScanTest {
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void scanPassesRowsOfADroppedColumnWhileTheirTokenIsWritten(boolean isSchemaCovered) {
-        IntStream.range(0, 40).forEach(index -> session.run("UPDATE t SET s = 0, b = ? WHERE k = 1 AND c = " + index, new byte[900_000]));
+        IntStream.range(0, 40)
+                .forEach(index ->
+                        session.run("UPDATE t SET s = 0, b = ? WHERE k = 1 AND c = " + index, new byte[900_000]));
         session.define("ALTER TABLE t DROP b");
         session.setSchemaCovered(isSchemaCovered);
         int maxReadCount = database.getReadCount() + 200;
@@ -126,10 +128,13 @@ class ScanTest {
         });
 
         if (isSchemaCovered) {
-assertThat(session.runPaged("SELECT c, s FROM t", 100)).containsExactly("null, 1");
-} else {
-KnownBug.expectFailure("W66", () -> assertThat(session.runPaged("SELECT c, s FROM t", 100)).containsExactly("null, 1"));
-}
+            assertThat(session.runPaged("SELECT c, s FROM t", 100)).containsExactly("null, 1");
+        } else {
+            KnownBug.expectFailure(
+                    "W66",
+                    () -> assertThat(session.runPaged("SELECT c, s FROM t", 100))
+                            .containsExactly("null, 1"));
+        }
     }
 
     @Test

@@ -1,18 +1,18 @@
 package io.rondo.cql.testing;
 
-import io.rondo.cql.schema.Schema;
-import java.util.concurrent.CompletableFuture;
 import io.rondo.cql.CqlException;
 import io.rondo.cql.horizon.InheritedHorizon;
 import io.rondo.cql.plan.Execution;
 import io.rondo.cql.plan.Result;
 import io.rondo.cql.plan.StampedFrame;
 import io.rondo.cql.plan.WriteStamp;
+import io.rondo.cql.schema.Schema;
 import io.rondo.protocol.api.Database;
 import io.rondo.protocol.api.WriteOrigin;
 import io.rondo.protocol.host.Clock;
 import io.rondo.protocol.ring.Ranges;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /** An execution that collects its results and errors in {@code answers}. */
@@ -28,7 +28,7 @@ public record TestExecution(
         boolean isUpgradeComplete,
         boolean supportsRelease06,
         Schema getSchema,
-boolean isSchemaCovered,
+        boolean isSchemaCovered,
         WriteStamp getStamp,
         List<Object> answers)
         implements Execution, StampedFrame {

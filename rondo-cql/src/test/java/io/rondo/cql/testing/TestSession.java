@@ -139,7 +139,9 @@ public final class TestSession {
                 database,
                 isUpgradeComplete,
                 isUpgradeComplete && supportsRelease06,
-schema, isSchemaCovered, writeStamp,
+                schema,
+                isSchemaCovered,
+                writeStamp,
                 new ArrayList<>());
         plan.execute(execution);
         assertThat(execution.answers()).hasSize(1);

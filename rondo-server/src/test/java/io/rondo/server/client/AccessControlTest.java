@@ -1,6 +1,5 @@
 package io.rondo.server.client;
 
-import io.rondo.testing.KnownBug;
 import static io.rondo.server.client.NativeProtocolTest.assertError;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -24,6 +23,7 @@ import com.datastax.oss.protocol.internal.response.result.Prepared;
 import com.datastax.oss.protocol.internal.response.result.Rows;
 import io.rondo.cql.Murmur3Partitioner;
 import io.rondo.cql.type.Values;
+import io.rondo.testing.KnownBug;
 import java.io.IOException;
 import java.util.List;
 import java.util.UUID;

@@ -192,6 +192,28 @@ class DamageScenarioTest {
     }
 
     @Test
+    void writesOfALostRowFailNoOtherWriteThroughANonReplica() {
+        damageRowEverywhere(2);
+        scenario.runFor(SECOND);
+        Statement append = new Statement(Statement.Kind.APPEND, TOKEN_B, 1, 0);
+        List<Operation> intactWrites = new ArrayList<>();
+        for (int index = 0; index < 2000; index++) {
+            boolean isLost = index % 4 == 0;
+            Operation write =
+                    scenario.submit(4, new Statement(Statement.Kind.APPEND, TOKEN_A, isLost ? 2 : 1, 0), append);
+            if (!isLost) {
+                intactWrites.add(write);
+            }
+            scenario.runFor(5 * MILLISECOND);
+        }
+        intactWrites.forEach(scenario::awaitAnswer);
+
+        long failureCount =
+                intactWrites.stream().filter(write -> !write.isSuccessful()).count();
+        KnownBug.expectFailure("U48", () -> assertThat(failureCount).isZero());
+    }
+
+    @Test
     void writeThatCommitsBeforeALossIsKnownBlocksNoOtherRow() {
         Interception requests = scenario.block(ofType(RepairRequest.class));
         damageRowEverywhere(2);
