@@ -319,7 +319,16 @@ final class StampedWriteCommand implements Command {
     }
 
     private boolean updatesCounter() {
-        return streamOperations().anyMatch(operation -> operation.type() == NativeType.COUNTER);
+        for (Mutation mutation : write.getProgram().mutations()) {
+            if (mutation instanceof Mutation.Update update) {
+                for (Operation operation : update.operations()) {
+                    if (operation.type() == NativeType.COUNTER) {
+                        return true;
+                    }
+                }
+            }
+        }
+        return false;
     }
 
     private Stream<Operation> streamOperations() {
@@ -336,7 +345,26 @@ final class StampedWriteCommand implements Command {
                 digest.addBytes(workspace.get(span.start()));
             }
         }
+        addBinding(digest);
         return digest.toLong();
+    }
+
+    /** A schema change modifies no stored row, but can bind a copy to other column IDs, TTLs or fields. */
+    private void addBinding(Digest digest) {
+        // For a counter update, a digest that differs permits the write.
+        if (updatesCounter()) {
+            return;
+        }
+        if (!volatility.hasGeneratedValue()) {
+            digest.addBytes(write.encode());
+            return;
+        }
+        for (Mutation mutation : write.getProgram().mutations()) {
+            if (mutation instanceof Mutation.Update update) {
+                digest.addLong(update.ttlSeconds());
+                update.operations().forEach(operation -> digest.addLong(operation.columnId()));
+            }
+        }
     }
 
     private Stream<Span> streamDeletedSpans() {

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param commitMicros the commit timestamp of the last write that ran or replaced {@code origin}
  * @param origin that of the first write with the highest driver timestamp
- * @param rowDigest of the rows that the last write that ran has read, as it left them
+ * @param rowDigest of the rows that the last write that ran has read, as it left them, and of how the schema bound that write
  * @param isApplied whether the write with the highest driver timestamp that ran was applied
  * @param burstLength counts writes that followed each other within {@link #BURST_GAP_MICROS}. Of a prepared statement, it counts
  *     only those of one batch and the refusals of higher timestamps since, until they show that it is sent concurrently.

@@ -8,6 +8,8 @@ import io.rondo.cql.plan.WriteStamp.Renewal;
 import io.rondo.cql.testing.TestSession;
 import io.rondo.protocol.api.WriteOrigin;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class StampedWriteTest {
     @Test
@@ -37,5 +39,73 @@ final class StampedWriteTest {
         session.assertError(ErrorCode.WRITE_TIMEOUT, insert, "has already run");
 
         assertThat(session.run("SELECT * FROM locks")).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"null", "uuid()"})
+    void lateCopyRevivesNoExpiredRowAfterTheDefaultTtlIsRemoved(String tag) {
+        TestSession session =
+                new TestSession("CREATE TABLE t (k int PRIMARY KEY, tag uuid) WITH default_time_to_live = 5");
+        String insert = "INSERT INTO t (k, tag) VALUES (1, " + tag + ")";
+        runFirstCopy(session, insert);
+        session.getDatabase().advanceSeconds(6);
+        session.define("ALTER TABLE t WITH default_time_to_live = 0");
+
+        assertCopyRefused(session, insert);
+        assertThat(session.run("SELECT * FROM t")).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"null", "uuid()"})
+    void lateCopyFillsNoColumnThatWasDroppedAndAddedAgain(String tag) {
+        TestSession session = new TestSession("CREATE TABLE t (k int PRIMARY KEY, score int, tag uuid)");
+        String insert = "INSERT INTO t (k, score, tag) VALUES (1, 100, " + tag + ")";
+        runFirstCopy(session, insert);
+        session.define("ALTER TABLE t DROP score");
+        session.define("ALTER TABLE t ADD score int");
+
+        assertCopyRefused(session, insert);
+        assertThat(session.run("SELECT score FROM t")).containsExactly("null");
+    }
+
+    @Test
+    void lateCopySwapsNoFieldsThatWereRenamed() {
+        TestSession session = new TestSession(
+                "CREATE TYPE point (x int, y int)", "CREATE TABLE t (k int PRIMARY KEY, p frozen<point>)");
+        String insert = "INSERT INTO t (k, p) VALUES (1, {x: 1, y: 2})";
+        runFirstCopy(session, insert);
+        session.define("ALTER TYPE point RENAME x TO z");
+        session.define("ALTER TYPE point RENAME y TO x");
+        session.define("ALTER TYPE point RENAME z TO y");
+
+        assertCopyRefused(session, insert);
+        assertThat(session.run("SELECT p.x FROM t")).containsExactly("2");
+    }
+
+    @Test
+    void copySucceedsAfterASchemaChangeThatDoesNotAffectIt() {
+        TestSession session = new TestSession("CREATE TABLE t (k int PRIMARY KEY, score int)");
+        String insert = "INSERT INTO t (k, score) VALUES (1, 100)";
+        runFirstCopy(session, insert);
+        session.define("ALTER TABLE t ADD name text");
+        session.setWriteStamp(createStamp(2));
+
+        session.run(insert);
+
+        assertThat(session.run("SELECT score FROM t")).containsExactly("100");
+    }
+
+    private static void runFirstCopy(TestSession session, String statement) {
+        session.setWriteStamp(createStamp(1));
+        session.run(statement);
+    }
+
+    private static void assertCopyRefused(TestSession session, String statement) {
+        session.setWriteStamp(createStamp(2));
+        session.assertError(ErrorCode.WRITE_TIMEOUT, statement, "has already run");
+    }
+
+    private static WriteStamp createStamp(long connectionId) {
+        return new WriteStamp(1, new WriteOrigin(1, 1, connectionId, 10), false, Renewal.RARE);
     }
 }
