@@ -6,9 +6,14 @@ import io.rondo.cql.plan.Execution;
 import io.rondo.cql.plan.StampedFrame;
 import io.rondo.protocol.api.Callback;
 import io.rondo.protocol.api.Failure;
+import io.rondo.protocol.api.WriteOrigin;
+import org.jspecify.annotations.Nullable;
 
 /** Submits a write as a {@link StampedWriteCommand}, and reports a refusal. */
 public final class StampedSubmission implements Callback<byte[]> {
+    /** A check is repeated if an equal write has applied meanwhile, which a busy client could cause indefinitely. */
+    private static final int MAX_RESPONSE_CHECK_COUNT = 16;
+
     private final Execution execution;
     private final WriteCommand write;
     private final Volatility volatility;
@@ -17,6 +22,8 @@ public final class StampedSubmission implements Callback<byte[]> {
     private final Callback<byte[]> callback;
     private boolean readsDeletedSpans;
     private EarlierResponse earlierResponse = EarlierResponse.UNCHECKED;
+    private @Nullable WriteOrigin checkedOrigin;
+    private int responseCheckCount;
 
     /** Creates a submission whose {@code callback} gets any result but a refusal. */
     public StampedSubmission(
@@ -36,7 +43,7 @@ public final class StampedSubmission implements Callback<byte[]> {
     public void start() {
         InputSizeCheck.submit(
                 execution,
-                StampedWriteCommand.create(write, frame.getStamp(), volatility, readsDeletedSpans, earlierResponse),
+                StampedWriteCommand.create(write, frame.getStamp(), volatility, readsDeletedSpans, earlierResponse, checkedOrigin),
                 this);
     }
 
@@ -50,7 +57,8 @@ public final class StampedSubmission implements Callback<byte[]> {
             }
             default ->
                 refusalHandler.handleRefusal(result, response -> {
-                    earlierResponse = response;
+                    earlierResponse = ++responseCheckCount > MAX_RESPONSE_CHECK_COUNT ? EarlierResponse.POSSIBLY_LOST : response;
+                    checkedOrigin = Refusal.readOrigin(result);
                     start();
                 });
         }

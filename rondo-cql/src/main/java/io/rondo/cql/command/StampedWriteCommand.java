@@ -110,6 +110,7 @@ final class StampedWriteCommand implements Command {
     private final Volatility volatility;
     private final boolean readsDeletedSpans;
     private final EarlierResponse earlierResponse;
+    private final @Nullable WriteOrigin checkedOrigin;
     private final byte[] encoded;
     private final List<byte[]> receiptKeys = new ArrayList<>(1);
     private final List<Span> reads;
@@ -120,8 +121,10 @@ final class StampedWriteCommand implements Command {
             Volatility volatility,
             boolean readsDeletedSpans,
             EarlierResponse earlierResponse,
+            @Nullable WriteOrigin checkedOrigin,
             byte[] encoded) {
         this.earlierResponse = earlierResponse;
+        this.checkedOrigin = checkedOrigin;
         this.write = write;
         this.stamp = stamp;
         this.volatility = volatility;
@@ -141,20 +144,25 @@ final class StampedWriteCommand implements Command {
         }
     }
 
+    /** @param checkedOrigin the write that {@code earlierResponse} is about, or null if that is {@code UNCHECKED} */
     static StampedWriteCommand create(
             WriteCommand write,
             WriteStamp stamp,
             Volatility volatility,
             boolean readsDeletedSpans,
-            EarlierResponse earlierResponse) {
-        byte[] encoded =
-                Writers.releaseToArray(writeStamp(Writers.takeScratch().writeByte(Commands.STAMPED_WRITE), stamp)
+            EarlierResponse earlierResponse,
+            @Nullable WriteOrigin checkedOrigin) {
+        ByteWriter writer = writeStamp(Writers.takeScratch().writeByte(Commands.STAMPED_WRITE), stamp)
                         .writeBoolean(volatility.hasGeneratedValue())
                         .writeBoolean(volatility.hasGeneratedToken())
                         .writeBoolean(readsDeletedSpans)
                         .writeByte(earlierResponse.ordinal())
-                        .writeRaw(write.encode()));
-        return new StampedWriteCommand(write, stamp, volatility, readsDeletedSpans, earlierResponse, encoded);
+                        .writeBoolean(checkedOrigin != null);
+        if (checkedOrigin != null) {
+            WriteReceipt.writeOrigin(writer, checkedOrigin);
+        }
+        byte[] encoded = Writers.releaseToArray(writer.writeRaw(write.encode()));
+        return new StampedWriteCommand(write, stamp, volatility, readsDeletedSpans, earlierResponse, checkedOrigin, encoded);
     }
 
     static StampedWriteCommand read(ByteReader reader, byte[] encoded) {
@@ -162,8 +170,9 @@ final class StampedWriteCommand implements Command {
         Volatility volatility = new Volatility(reader.readBoolean(), reader.readBoolean());
         boolean readsDeletedSpans = reader.readBoolean();
         EarlierResponse earlierResponse = EarlierResponse.read(reader);
+        WriteOrigin checkedOrigin = reader.readBoolean() ? WriteReceipt.readOrigin(reader) : null;
         WriteCommand write = (WriteCommand) Commands.decode(reader.readRaw(reader.getRemaining()));
-        return new StampedWriteCommand(write, stamp, volatility, readsDeletedSpans, earlierResponse, encoded);
+        return new StampedWriteCommand(write, stamp, volatility, readsDeletedSpans, earlierResponse, checkedOrigin, encoded);
     }
 
     static ByteWriter writeStamp(ByteWriter writer, WriteStamp stamp) {
@@ -226,6 +235,9 @@ final class StampedWriteCommand implements Command {
         WriteReceipt receipt = loadReceipt(workspace);
         Refusal suspicion = receipt.findSuspicion(stamp, earlierResponse, timestampMicros);
         Refusal refusal = suspicion == null ? null : findRefusal(suspicion, receipt, workspace, timestampMicros);
+        if (refusal == null && mayOvertakeAppliedCopy(receipt, workspace, timestampMicros)) {
+            refusal = Refusal.UNCHECKED_RESPONSE;
+        }
         if (refusal != null) {
             WriteReceipt updated = receipt.recordRefusal(refusal, stamp, timestampMicros);
             if (!updated.equals(receipt)) {
@@ -280,7 +292,7 @@ final class StampedWriteCommand implements Command {
             return refusal;
         }
         if (!write.getProgram().checks().isEmpty()) {
-            if (!CommandResult.isApplied(write.execute(new DryRun(workspace), timestampMicros))) {
+            if (!wouldApply(workspace, timestampMicros)) {
                 return null;
             }
             // An expiry can make the condition true without changing the stored rows.
@@ -295,6 +307,19 @@ final class StampedWriteCommand implements Command {
             return streamDeletedSpans().findAny().isPresent() ? Refusal.UNREAD_DELETIONS : null;
         }
         return streamDeletedSpans().allMatch(span -> workspace.scan(span).rows().isEmpty()) ? null : refusal;
+    }
+
+    /** Whether this write would be answered as not applied, while a copy that has applied since the last check may be unanswered. */
+    private boolean mayOvertakeAppliedCopy(WriteReceipt receipt, Workspace workspace, long timestampMicros) {
+        return receipt.isApplied()
+                && !receipt.origin().equals(checkedOrigin)
+                && receipt.mayBeOfSameRequest(stamp)
+                && !write.getProgram().checks().isEmpty()
+                && !wouldApply(workspace, timestampMicros);
+    }
+
+    private boolean wouldApply(Workspace workspace, long timestampMicros) {
+        return CommandResult.isApplied(write.execute(new DryRun(workspace), timestampMicros));
     }
 
     /** Whether a copy would revive cells that have expired, or restart their TTL long after the driver sent it. */

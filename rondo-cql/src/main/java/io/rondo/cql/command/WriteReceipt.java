@@ -163,12 +163,16 @@ public record WriteReceipt(
     private boolean mayPrecedeCopy(WriteStamp stamp) {
         return stamp.renewal() != Renewal.RARE
                 && stamp.getTimestamp() > origin.timestamp()
-                && stamp.getTimestamp() - MAX_RESEND_DELAY_MICROS < origin.timestamp()
-                && !hasConnection(stamp)
+                && mayBeOfSameRequest(stamp)
                 && !retryNodeIds.contains(stamp.origin().nodeId());
     }
 
-    /** Whether such a write may be a speculative execution that the driver abandoned when it got the first response. */
+    /** Whether the write with {@code stamp} and that of {@link #origin} may be copies of one request, in either order. */
+    boolean mayBeOfSameRequest(WriteStamp stamp) {
+        return !hasConnection(stamp) && stamp.getTimestamp() - MAX_RESEND_DELAY_MICROS < origin.timestamp();
+    }
+
+    /** Whether a copy with a higher timestamp may be a speculative execution that the driver abandoned when it got the first response. */
     private boolean mayBeAbandoned(WriteStamp stamp, long timestampMicros) {
         long delayMicros = stamp.getTimestamp() - origin.timestamp();
         // Not every retry policy resends the refusal of an unprepared write, so that needs a sign of delay.
