@@ -14,15 +14,23 @@ import org.jspecify.annotations.Nullable;
 final class RefusalHandler {
     private final Execution execution;
     private final StampedFrame frame;
+    private final CheckTimer timer;
     private @Nullable WriteOrigin checkedOrigin;
 
     RefusalHandler(Execution execution, StampedFrame frame) {
         this.execution = execution;
         this.frame = frame;
+        timer = new CheckTimer(execution.getClock());
+    }
+
+    /** Records the end of a round whose result is not passed to {@link #handleRefusal}. */
+    void recordRound() {
+        timer.finishRound();
     }
 
     /** Fails the request, unless the {@link Refusal} in {@code result} needs a {@code retry} with the {@link EarlierResponse}. */
     void handleRefusal(byte[] result, Consumer<EarlierResponse> retry) {
+        timer.finishRound();
         WriteOrigin origin = Refusal.readOrigin(result);
         switch (Refusal.findIn(result)) {
             case UNCHECKED_RESPONSE -> checkResponse(origin, retry);
@@ -32,7 +40,7 @@ final class RefusalHandler {
             when refusal == Refusal.POSSIBLY_ABANDONED && !origin.equals(checkedOrigin) ->
                 checkResponse(origin, response -> {
                     if (response == EarlierResponse.SENT) {
-                        frame.requestResend(origin.timestamp(), Refusal.isLate(result));
+                        requestResend(origin, result);
                     } else {
                         retry.accept(response);
                     }
@@ -55,15 +63,20 @@ final class RefusalHandler {
                                 "This client's write with the same statement and values has already run through node "
                                         + origin.nodeId()
                                         + ", whose response may be lost, and its rows have changed since. It was not repeated; send it again if it is a new write"));
-            case SUPERSEDED, POSSIBLY_ABANDONED -> frame.requestResend(origin.timestamp(), Refusal.isLate(result));
+            case SUPERSEDED, POSSIBLY_ABANDONED -> requestResend(origin, result);
             case null, default -> throw new IllegalArgumentException("result has the unexpected tag " + result[0]);
         }
+    }
+
+    private void requestResend(WriteOrigin origin, byte[] result) {
+        long intervalMicros = frame.getStamp().getTimestamp() - origin.timestamp();
+        frame.requestResend(origin.timestamp(), timer.isLate(Refusal.readDelayMicros(result), intervalMicros));
     }
 
     private void checkResponse(WriteOrigin origin, Consumer<EarlierResponse> action) {
         checkedOrigin = origin;
         frame.checkResponseSent(
-                origin, isSent -> action.accept(isSent ? EarlierResponse.SENT : EarlierResponse.POSSIBLY_LOST));
+                origin, isSent -> { timer.finishStep(); action.accept(isSent ? EarlierResponse.SENT : EarlierResponse.POSSIBLY_LOST); });
     }
 
     /** Whether equal timestamps are those of two writes, because the driver can repeat one, but not in a copy. */

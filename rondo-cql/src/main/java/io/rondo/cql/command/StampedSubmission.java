@@ -52,6 +52,7 @@ public final class StampedSubmission implements Callback<byte[]> {
         switch (Refusal.findIn(result)) {
             case null -> callback.onSuccess(result);
             case UNREAD_DELETIONS -> {
+                refusalHandler.recordRound();
                 readsDeletedSpans = true;
                 start();
             }

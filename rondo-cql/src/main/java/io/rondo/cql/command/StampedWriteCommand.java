@@ -14,6 +14,7 @@ import io.rondo.protocol.bytes.ByteWriter;
 import io.rondo.protocol.row.Page;
 import io.rondo.protocol.row.Span;
 import io.rondo.protocol.row.Write;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -55,18 +56,18 @@ final class StampedWriteCommand implements Command {
         }
 
         byte[] encode(WriteOrigin earlierOrigin) {
-            return encode(earlierOrigin, false);
+            return encode(earlierOrigin, 0);
         }
 
-        /** With {@code isLate}, the write has taken far longer from its driver to its commit than that of {@code earlierOrigin}. */
-        byte[] encode(WriteOrigin earlierOrigin, boolean isLate) {
+        /** The write has taken {@code delayMicros} longer from its driver to its commit than that of {@code earlierOrigin}. */
+        byte[] encode(WriteOrigin earlierOrigin, long delayMicros) {
             return Writers.releaseToArray(
                     WriteReceipt.writeOrigin(Writers.takeScratch().writeByte(FIRST_TAG + ordinal()), earlierOrigin)
-                            .writeBoolean(isLate));
+                            .writeLong(delayMicros));
         }
 
-        static boolean isLate(byte[] result) {
-            return result[result.length - 1] != 0;
+        static long readDelayMicros(byte[] result) {
+            return ByteBuffer.wrap(result).getLong(result.length - Long.BYTES);
         }
     }
 
@@ -243,7 +244,7 @@ final class StampedWriteCommand implements Command {
             if (!updated.equals(receipt)) {
                 storeReceipt(workspace, updated);
             }
-            return refusal.encode(receipt.origin(), receipt.isLate(stamp, timestampMicros));
+            return refusal.encode(receipt.origin(), receipt.getDelayMicros(stamp, timestampMicros));
         }
         byte[] result = write.execute(workspace, timestampMicros);
         WriteReceipt updated =

@@ -231,7 +231,11 @@ public record WriteReceipt(
     }
 
     boolean isLate(WriteStamp stamp, long timestampMicros) {
-        return (origin.timestamp() - stamp.getTimestamp()) + (timestampMicros - commitMicros)
-                > WriteStamp.MAX_REORDERING_MICROS;
+        return getDelayMicros(stamp, timestampMicros) > WriteStamp.MAX_REORDERING_MICROS;
+    }
+
+    /** How much longer the write with {@code stamp} has taken from its driver to its commit than that of {@link #origin}. */
+    long getDelayMicros(WriteStamp stamp, long timestampMicros) {
+        return (origin.timestamp() - stamp.getTimestamp()) + (timestampMicros - commitMicros);
     }
 }
