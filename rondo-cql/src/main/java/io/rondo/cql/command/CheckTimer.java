@@ -1,7 +1,7 @@
 package io.rondo.cql.command;
 
-import io.rondo.protocol.host.Clock;
 import io.rondo.cql.plan.WriteStamp;
+import io.rondo.protocol.host.Clock;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 
 /** Times the rounds of consensus and the response checks of one write, whose normal duration does not make it late. */
@@ -36,13 +36,18 @@ final class CheckTimer {
      * @param intervalMicros by how much its driver timestamp exceeds that write's
      */
     boolean isLate(long delayMicros, long intervalMicros) {
-        // Within less than a round, the driver cannot have had the earlier response, so this may be a speculative execution.
+        // Within less than a round, the driver cannot have had the earlier response, so this may be a speculative
+        // execution.
         long normalMicros = intervalMicros < minRoundMicros * 3 / 4 ? 0 : sumNormalDurations();
         return delayMicros > WriteStamp.MAX_REORDERING_MICROS + normalMicros;
     }
 
     /** A step that has taken much longer than the fastest round has stalled. */
     private long sumNormalDurations() {
-        return stepDurations.longStream().limit(lastRoundIndex).map(micros -> Math.min(micros, minRoundMicros * 3 / 2)).sum();
+        return stepDurations
+                .longStream()
+                .limit(lastRoundIndex)
+                .map(micros -> Math.min(micros, minRoundMicros * 3 / 2))
+                .sum();
     }
 }

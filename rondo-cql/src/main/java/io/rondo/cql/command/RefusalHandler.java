@@ -75,8 +75,10 @@ final class RefusalHandler {
 
     private void checkResponse(WriteOrigin origin, Consumer<EarlierResponse> action) {
         checkedOrigin = origin;
-        frame.checkResponseSent(
-                origin, isSent -> { timer.finishStep(); action.accept(isSent ? EarlierResponse.SENT : EarlierResponse.POSSIBLY_LOST); });
+        frame.checkResponseSent(origin, isSent -> {
+            timer.finishStep();
+            action.accept(isSent ? EarlierResponse.SENT : EarlierResponse.POSSIBLY_LOST);
+        });
     }
 
     /** Whether equal timestamps are those of two writes, because the driver can repeat one, but not in a copy. */

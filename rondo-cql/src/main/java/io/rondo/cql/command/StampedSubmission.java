@@ -43,7 +43,8 @@ public final class StampedSubmission implements Callback<byte[]> {
     public void start() {
         InputSizeCheck.submit(
                 execution,
-                StampedWriteCommand.create(write, frame.getStamp(), volatility, readsDeletedSpans, earlierResponse, checkedOrigin),
+                StampedWriteCommand.create(
+                        write, frame.getStamp(), volatility, readsDeletedSpans, earlierResponse, checkedOrigin),
                 this);
     }
 
@@ -58,7 +59,8 @@ public final class StampedSubmission implements Callback<byte[]> {
             }
             default ->
                 refusalHandler.handleRefusal(result, response -> {
-                    earlierResponse = ++responseCheckCount > MAX_RESPONSE_CHECK_COUNT ? EarlierResponse.POSSIBLY_LOST : response;
+                    earlierResponse =
+                            ++responseCheckCount > MAX_RESPONSE_CHECK_COUNT ? EarlierResponse.POSSIBLY_LOST : response;
                     checkedOrigin = Refusal.readOrigin(result);
                     start();
                 });

@@ -154,16 +154,17 @@ final class StampedWriteCommand implements Command {
             EarlierResponse earlierResponse,
             @Nullable WriteOrigin checkedOrigin) {
         ByteWriter writer = writeStamp(Writers.takeScratch().writeByte(Commands.STAMPED_WRITE), stamp)
-                        .writeBoolean(volatility.hasGeneratedValue())
-                        .writeBoolean(volatility.hasGeneratedToken())
-                        .writeBoolean(readsDeletedSpans)
-                        .writeByte(earlierResponse.ordinal())
-                        .writeBoolean(checkedOrigin != null);
+                .writeBoolean(volatility.hasGeneratedValue())
+                .writeBoolean(volatility.hasGeneratedToken())
+                .writeBoolean(readsDeletedSpans)
+                .writeByte(earlierResponse.ordinal())
+                .writeBoolean(checkedOrigin != null);
         if (checkedOrigin != null) {
             WriteReceipt.writeOrigin(writer, checkedOrigin);
         }
         byte[] encoded = Writers.releaseToArray(writer.writeRaw(write.encode()));
-        return new StampedWriteCommand(write, stamp, volatility, readsDeletedSpans, earlierResponse, checkedOrigin, encoded);
+        return new StampedWriteCommand(
+                write, stamp, volatility, readsDeletedSpans, earlierResponse, checkedOrigin, encoded);
     }
 
     static StampedWriteCommand read(ByteReader reader, byte[] encoded) {
@@ -173,7 +174,8 @@ final class StampedWriteCommand implements Command {
         EarlierResponse earlierResponse = EarlierResponse.read(reader);
         WriteOrigin checkedOrigin = reader.readBoolean() ? WriteReceipt.readOrigin(reader) : null;
         WriteCommand write = (WriteCommand) Commands.decode(reader.readRaw(reader.getRemaining()));
-        return new StampedWriteCommand(write, stamp, volatility, readsDeletedSpans, earlierResponse, checkedOrigin, encoded);
+        return new StampedWriteCommand(
+                write, stamp, volatility, readsDeletedSpans, earlierResponse, checkedOrigin, encoded);
     }
 
     static ByteWriter writeStamp(ByteWriter writer, WriteStamp stamp) {
