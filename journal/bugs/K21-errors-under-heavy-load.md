@@ -19,4 +19,6 @@ batched. The batches of all loops conflicted with each other, and formed one cha
 
 **Test.** `CommandWindowScenarioTest`.
 
-**Still open.** The other three benchmarks were not run again: `hot-row` on 24 nodes, `batch:200` after large writes, and a node that shed its clients. None has a test.
+**Still open.** `hot-row` on 24 nodes, `batch:200` after large writes, and a node that shed its clients. None has a test, and the last two were not run again.
+`hot-row` ran once on nine nodes and three CPUs, at 12,000 requests a second. No request failed during its fault, and the worst p99 was 552 ms.
+Before the fault, 107 failed in the closed loop of 4,000 clients and the second after it, all with `Overloaded`.

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.LongAccumulator;
 import java.util.concurrent.atomic.LongAdder;
@@ -66,6 +67,7 @@ public final class OverloadClients {
 
     private static final Recorder LATENCY_MICROS = new Recorder(2);
     private static final LongAdder ERRORS = new LongAdder();
+    private static final Map<String, Long> ERROR_COUNTS = new ConcurrentHashMap<>();
     private static final LongAdder REFUSALS = new LongAdder();
     private static final LongAdder CLOSED_CONNECTIONS = new LongAdder();
     private static final LongAccumulator LAG_MILLIS = new LongAccumulator(Math::max, 0);
@@ -161,18 +163,20 @@ public final class OverloadClients {
         if ((isRetried || errorCode == IS_BOOTSTRAPPING) && !request.isFinished) {
             sendToNextNode(request);
         } else {
-            finishRequest(request, errorCode < 0);
+            finishRequest(request, errorCode < 0 ? null : "0x" + Integer.toHexString(errorCode));
         }
     }
 
-    private void finishRequest(Request request, boolean isSuccess) {
+    /** {@code errorReason} is null for a success. */
+    private void finishRequest(Request request, String errorReason) {
         if (!request.isFinished) {
             request.isFinished = true;
             unfinishedCount--;
-            if (isSuccess) {
+            if (errorReason == null) {
                 LATENCY_MICROS.recordValue(Math.max(0, System.nanoTime() - request.startNanos) / 1000);
             } else {
                 ERRORS.increment();
+                ERROR_COUNTS.merge(errorReason, 1L, Long::sum);
             }
         }
     }
@@ -194,7 +198,7 @@ public final class OverloadClients {
                 isNodeFull[node] = true;
             }
         }
-        finishRequest(request, false);
+        finishRequest(request, "no node");
     }
 
     private void startRequest(long startNanos) {
@@ -224,7 +228,7 @@ public final class OverloadClients {
                 startRequest(nextNanos);
             }
             while (!started.isEmpty() && (started.element().isFinished || nowNanos - started.element().startNanos > TIMEOUT_NANOS)) {
-                finishRequest(started.remove(), false);
+                finishRequest(started.remove(), "client timeout");
             }
             Arrays.fill(isNodeFull, false);
             selector.selectNow();
@@ -300,6 +304,7 @@ public final class OverloadClients {
         }
         double rate = successCount / (secondCount - 2.0);
         System.out.printf("%s: %.0f/s (%.0f%%)%s%n", name, rate, ratePerSecond == 0 ? 100 : 100 * rate / peakRate, timeline);
+        System.out.println("Errors so far, by reason: " + ERROR_COUNTS);
         return rate;
     }
 
