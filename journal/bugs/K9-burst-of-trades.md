@@ -45,7 +45,7 @@ from the variants, not traced. Each row is three bursts on one cluster, the firs
 | And four blocked commands stop further ones, not eight (chosen) | 0, 0, 0 |
 | The same at `1b9ce2c0`, with [U33](U33-slow-replica-set-fills-the-window.md)'s further queues | 65,423, 1,718, 0 |
 
-**So the burst does not drain reliably**, and these runs do not separate the variants from the noise. The three worst runs were failing from their first measured second, and the last of them served almost nothing for 15 s.
+**So the burst did not drain reliably**, and these runs do not separate the variants from the noise. The three worst runs were failing from their first measured second, and the last of them served almost nothing for 15 s.
 
 A later comparison ran three builds at once, and rotated them over three sets of cores. The builds do not differ, and the first burst on a cluster collapsed every time:
 
@@ -60,7 +60,47 @@ A later comparison ran three builds at once, and rotated them over three sets of
 **Test.** `CommandWindowScenarioTest.fourConflictsCloseTheWindow` and `SlowClusterScenarioTest.waitShorterThanATimeoutMarksNothingAfterABurst`.
 **Cost.** With conflicts, a loop has about 30% fewer single commands in flight, which lowers its rate on long links. A tester (a model) measured about 35% fewer contended transfers through one overloaded coordinator, on disks with a delay of 20 ms; that was not bisected.
 
+## Batching spread to all tokens
+
+**Diagnosis.** A [trace of each proposal](../patches/burst-trace-and-variants.patch) showed that the collapse began 4 s before the generator was stopped. Six nodes of one loop shared 4 CPUs with the generator, 1 ms apart, on a busy machine.
+Their JIT compilers took three tenths of the nodes' processor time, so 4,500 trades a second were about their capacity, and a backlog formed by itself.
+
+| Consecutive seconds | Single commands that ended | Batched ones | Largest batch | A batch's median time to its commit; to its end, ms |
+|---|---|---|---|---|
+| 1 | 2,203 | 2 | 2 | 11; 11 |
+| 2 | 2,318 | 1,065 | 10 | 35; 83 |
+| 3 | 573 | 1,083 | 32 | 40; 200 |
+| 4 | 61 | 631 | 109 | 157; 774 |
+| 5 | 82 | 882 | 122 | 141; 1,830 |
+
+A command joined the batches if they claimed one of its tokens, and then claimed its other token too. A long wait extended those claims. Soon all commands were batched, and the batches of all coordinators formed one chain that outlasted the request timeout.
+Replicas then took the tokens for stalled and refused votes, so most further batches were invalidated. That run had 17,715 timeouts, 16,567 refusals for `contention`, 10,580 for `partition_blocked`, 51,700 fetches and only 239 recoveries. One node's profile was flat.
+
+**Partial fix.** In a burst over many tokens, a command is batched only if four others precede it on one token, or after it has itself been blocked for long. Waits then extend no claim. Single first bursts, which had 44,376 errors before:
+
+| Variant | Errors |
+|---|---|
+| A window of 32, in which commands count for 500 ms | 43,666 |
+| No batching in a burst, even on a hot token; with that window | 4,520; 2,780 |
+| Batching behind four commands (chosen); with that window | 1,275; 1,764 |
+
+Three pairs of new clusters ran at the same time, and swapped their cores. They had the load of `NODES=6 LOOPS=1 trade-contention` with two steps `1000:4500/s:uniform`:
+
+| Build | Errors of first bursts | Of second bursts | Timeouts in the nodes |
+|---|---|---|---|
+| `4f832f96` | 56,354, 50,726, 15,162 | 21,162, 1,612, 12 | 45,878 |
+| With the fix | 4,258, 896, 1,371 | 0, 80, 0 | 0 |
+
+**Cost.** In one pair of closed loops of 4 s on three nodes, before the exclusion below was added, 500 players and 3,000 clients fell from 13,400 to 8,600 trades a second. With 1,000 players, 3,000 clients rose from 5,000 to 7,400,
+and 10,000 clients fell from 12,800 to 11,700, with 481 errors instead of none. 300 players gave 14,000 and 11,800, and Zipf 11,500 in both.
+
+With a round trip of 30 ms, the rule lowered the errors of a burst at 2,000 a second from 18,817 to 948, but halved the rate of 3,000 clients, from 5,400 to 2,700. So it applies only where a round trip and a sync take less than 10 ms.
+
+**Test.** `SparseBurstScenarioTest` checks the rules. Four simulated overloads did not show the collapse, and served between 7% fewer and 1% more trades with the fix.
+
 ## Still open
+
+A cold cluster near its capacity still refuses part of a burst, and took over 10 s to clear its backlog. Long links, slow disks and fewer than about 470 tokens keep the old rules, and with them the collapse.
 
 A burst far beyond capacity fails later writes for longer than a request timeout: `SaturationScenarioTest.burstOnSixNodesDrainsWithinOneRequestTimeout` is expected to fail. Of its 50 writes, 29 and 27 fail on two seeds, and 4 and 4 with a window of 2.
 

@@ -67,6 +67,10 @@ final class BatchQueues {
         return queues.contains(queue);
     }
 
+    int getClaimCount(long token) {
+        return claimCounts.get(token);
+    }
+
     boolean isClaimed(long token) {
         return claimCounts.containsKey(token);
     }

@@ -33,6 +33,9 @@ final class ConflictScheduler {
 
     private static final int DENSE_TOKEN_COUNT = 170;
 
+    /** The repetitions in a sample of pairs among 470 tokens. */
+    private static final int SPARSE_REPEAT_COUNT = 16;
+
     /** A backlog of this many commands is a burst. */
     private static final int BURST_COMMAND_COUNT = 32;
 
@@ -134,6 +137,7 @@ final class ConflictScheduler {
     /** Keeps batching the commands on {@code tokens} if the chain probably continues through other coordinators. */
     void onExecuted(long[] tokens, long waitMicros) {
         if (waitMicros >= limits.longWaitMicros()
+                && !isSparseBurst(tokens)
                 && (isLightlyLoaded() || waitMicros >= batcher.getLongWaitMicros(getShards(tokens[0])))) {
             extendClaims(tokens, batcher.settings.requestTimeoutMicros());
         } else if (isDense()) {
@@ -258,6 +262,9 @@ final class ConflictScheduler {
 
     /** Waiting for a batch would not help, because the next one follows it. */
     private boolean shouldBatch(long[] tokens) {
+        if (isSparseBurst(tokens)) {
+            return hasLongChain(tokens);
+        }
         for (long token : tokens) {
             if (batchQueues.isClaimed(token)
                     || (singleClaims.contains(token)
@@ -266,6 +273,32 @@ final class ConflictScheduler {
             }
         }
         return shouldBatchEarly(tokens);
+    }
+
+    /**
+     * Whether a recent burst has few conflicts. Each batched command would then claim another token, until the batches had all
+     * tokens and formed one chain through all coordinators. That chain is still faster than single commands on long links and slow
+     * disks, so those are excluded. See journal/bugs/K9-burst-of-trades.md.
+     */
+    private boolean isSparseBurst(long[] tokens) {
+        return meanRepeatCount < SPARSE_REPEAT_COUNT
+                && scheduler.getNowMicros() < burstEndMicros
+                && getMinCommitMicros(getShards(tokens[0])) < batcher.settings.minRetryMicros();
+    }
+
+    /** The duration of a commit without queueing. */
+    private long getMinCommitMicros(Shards shards) {
+        return batcher.roundTrips.getMinMajorityRoundTripMicros(shards) + batcher.coordinator.outbox.getMinSyncMicros();
+    }
+
+    private boolean hasLongChain(long[] tokens) {
+        for (long token : tokens) {
+            int claimCount = batchQueues.getClaimCount(token) + (singleClaims.contains(token) ? 1 : 0);
+            if (claimCount > 0 && claimCount + countBlocked(token) >= BATCHED_CHAIN_LENGTH) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /**

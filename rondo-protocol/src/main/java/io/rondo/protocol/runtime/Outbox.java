@@ -35,7 +35,7 @@ public final class Outbox {
 
     private final ArrayDeque<Held> held = new ArrayDeque<>();
     private Scheduler.Timer lazySync = Scheduler.Timer.NONE;
-    private final SyncTimer syncTimer = new SyncTimer();
+    private final SyncTimer syncTimer;
     private long requestedPosition;
     private long requiredPosition;
 
@@ -58,6 +58,7 @@ public final class Outbox {
         this.scheduler = scheduler;
         this.peers = peers;
         this.lazySyncMicros = settings.minRetryMicros();
+        this.syncTimer = new SyncTimer(settings);
     }
 
     /** Sends {@code message} to the event loops of {@code nodeId} that it concerns. */
@@ -165,6 +166,11 @@ public final class Outbox {
     /** How long the next sync will probably take. */
     public long getExpectedSyncMicros() {
         return syncTimer.getExpectedMicros(scheduler.getNowMicros());
+    }
+
+    /** The shortest recent sync, or 0 before the first. */
+    public long getMinSyncMicros() {
+        return syncTimer.getMinimumMicros();
     }
 
     /** Whether {@link #getExpectedSyncMicros} rests on syncs that were requested at least {@code ageMicros} ago. */

@@ -1,13 +1,20 @@
 package io.rondo.protocol.runtime;
 
+import io.rondo.protocol.Settings;
+
 /** Measures how long an engine waits for its journal, one requested sync at a time. */
 final class SyncTimer {
     private static final long NONE = Long.MAX_VALUE;
 
+    private final RoundTripEstimator durations;
     private long awaitedPosition = NONE;
     private long requestMicros;
     private long lastMicros;
     private long previousMicros;
+
+    SyncTimer(Settings settings) {
+        durations = new RoundTripEstimator(settings.minRetryMicros(), settings.getMaxTimeoutMicros());
+    }
 
     void onRequest(long position, long nowMicros) {
         if (awaitedPosition == NONE) {
@@ -21,7 +28,12 @@ final class SyncTimer {
             awaitedPosition = NONE;
             previousMicros = lastMicros;
             lastMicros = nowMicros - requestMicros;
+            durations.addSample(requestMicros, nowMicros);
         }
+    }
+
+    long getMinimumMicros() {
+        return durations.getMinimumMicros();
     }
 
     /** Whether no sync is in progress, and none was requested after {@code micros}. */
