@@ -174,6 +174,41 @@ class RequestRetentionIT {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"0.4.0", "0.5.0"})
+    void resendWhoseKeyThePreviousReleaseEncodedDifferentlyAppliesOnce(String version) throws Exception {
+        String launcher = RollingUpgradeIT.buildPreviousRelease(version);
+        List<SimpleStatement> requests = Stream.of(
+                        "JSON '{\"n\": 1, \"d\": -0.0}'",
+                        "(n, d) VALUES (-(25), 1)",
+                        "(n, d) VALUES (-(25), 1)",
+                        "(n, d) VALUES ((5) / (2), 1)",
+                        "(n, d) VALUES ((20) + 3, 1)",
+                        "(n, d) VALUES (4, from_json('-0.0'))")
+                .map(values -> SimpleStatement.newInstance(
+                        "INSERT INTO game.numbers " + values + " IF NOT EXISTS USING REQUEST_ID " + Uuids.timeBased()))
+                .toList();
+        try (TestCluster cluster = new TestCluster(directory.resolve("cluster"))) {
+            runLauncher(launcher, cluster, "start --profile small --ranges 4 --base-address " + cluster.getHost(1));
+            List<String> answers;
+            try (CqlSession session = cluster.connect(1)) {
+                createWallets(session);
+                session.execute("CREATE TABLE game.numbers (n varint, d double, PRIMARY KEY ((n, d)))");
+                answers = requests.stream()
+                        .map(request -> formatAnswer(session, request))
+                        .toList();
+            }
+            cluster.run("kill --all");
+            cluster.run("start");
+
+            try (CqlSession session = cluster.connect(1)) {
+                assertThat(requests.stream().map(request -> formatAnswer(session, request)))
+                        .containsExactlyElementsOf(answers);
+                assertThat(session.execute("SELECT * FROM game.numbers").all()).hasSize(5);
+            }
+        }
+    }
+
     private static String formatAnswer(CqlSession session, SimpleStatement request) {
         return requireNonNull(session.execute(request).one()).getFormattedContents();
     }

@@ -28,6 +28,7 @@ public final class SchemaScope {
     private final Set<Integer> expandedTableIds = new HashSet<>();
     private final Map<Integer, Integer> sharedColumnCounts = new HashMap<>();
     private long derivedBytes;
+    private boolean mayHaveChangedEvaluation;
     private boolean usesSessionKeyspace;
     private boolean mayHaveChangedSelectorType;
 
@@ -150,6 +151,15 @@ public final class SchemaScope {
     /** Records that a selector may have had another type in release 0.5.0, by which a client may still decode it. */
     public void recordChangedSelectorType() {
         mayHaveChangedSelectorType = true;
+    }
+
+    /** Records a term to which an earlier release may have given other bytes. */
+    public void recordChangedEvaluation() {
+        mayHaveChangedEvaluation = true;
+    }
+
+    public boolean mayHaveChangedEvaluation() {
+        return mayHaveChangedEvaluation;
     }
 
     public boolean mayHaveChangedSelectorType() {

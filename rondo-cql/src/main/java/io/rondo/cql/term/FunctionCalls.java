@@ -18,6 +18,7 @@ import io.rondo.cql.type.Json;
 import io.rondo.cql.type.ListType;
 import io.rondo.cql.type.Literals;
 import io.rondo.cql.type.MapType;
+import io.rondo.cql.type.NanValues;
 import io.rondo.cql.type.NativeType;
 import io.rondo.cql.type.SetType;
 import io.rondo.cql.type.Values;
@@ -93,6 +94,9 @@ final class FunctionCalls {
                     throw invalid("from_json is only allowed where the type of its result is known");
                 }
                 DataType type = hint;
+                if (NanValues.mayContainNan(type)) {
+                    compiler.getSchema().recordChangedEvaluation();
+                }
                 yield compileTypedArgument(NativeType.TEXT).map(type, json -> parseJson(type, json));
             }
             case "count", "countrows", "min", "max", "sum", "avg" -> compileAggregate();

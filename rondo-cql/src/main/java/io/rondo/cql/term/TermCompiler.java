@@ -3,6 +3,7 @@ package io.rondo.cql.term;
 import static io.rondo.cql.CqlException.invalid;
 
 import io.rondo.cql.CqlException;
+import io.rondo.cql.LegacyEvaluation;
 import io.rondo.cql.row.Limits;
 import io.rondo.cql.row.TableLayout;
 import io.rondo.cql.schema.Column;
@@ -78,7 +79,10 @@ public final class TermCompiler {
             case Expression.ListLiteral _, Expression.SetLiteral _, Expression.MapLiteral _, Expression.Tuple _ ->
                 CompositeLiterals.compile(this, expression, name, type);
             default -> {
-                Term term = type instanceof NativeType scalar && scalar.isNumeric() && !compilesSelectors()
+                Term term = type instanceof NativeType scalar
+                                && scalar.isNumeric()
+                                && !compilesSelectors()
+                                && !LegacyEvaluation.isAnyActive()
                         ? Operators.compileNumericValue(this, expression, name, scalar)
                         : compileInferred(expression, name, type);
                 if (!Conversions.isAssignable(term.type(), type)) {
@@ -98,6 +102,8 @@ public final class TermCompiler {
                 NativeType type = Literals.getDefaultType(literal);
                 if (type == NativeType.DECIMAL && compilesSelectors()) {
                     getSchema().recordChangedSelectorType();
+                } else if (type == NativeType.DECIMAL) {
+                    getSchema().recordChangedEvaluation();
                 }
                 yield compile(literal, name, type);
             }

@@ -2,6 +2,7 @@ package io.rondo.cql.type;
 
 import static io.rondo.cql.CqlException.invalid;
 
+import io.rondo.cql.LegacyEvaluation;
 import io.rondo.cql.LegacyValidation;
 import io.rondo.cql.syntax.Expression.Literal;
 import java.math.BigDecimal;
@@ -69,7 +70,7 @@ public final class Literals {
                         && BigDecimal.valueOf(rounded)
                                         .compareTo(Values.toDecimal(parse(NativeType.DECIMAL, literal.text())))
                                 != 0;
-                yield losesDigits ? NativeType.DECIMAL : NativeType.DOUBLE;
+                yield losesDigits && !LegacyEvaluation.isAnyActive() ? NativeType.DECIMAL : NativeType.DOUBLE;
             }
             case BOOLEAN -> NativeType.BOOLEAN;
             case UUID -> NativeType.UUID;

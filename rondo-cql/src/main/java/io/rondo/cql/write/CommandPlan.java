@@ -34,6 +34,7 @@ public abstract sealed class CommandPlan implements Plan permits WritePlan, Tran
 
     private volatile byte @Nullable [] encodedDefinitions;
     private volatile @Nullable List<CommandPlan> formerPlans;
+    private volatile @Nullable List<LegacyKeyLookup.LegacyPlan> legacyPlans;
 
     abstract Submitter getSubmitter();
 
@@ -60,7 +61,7 @@ public abstract sealed class CommandPlan implements Plan permits WritePlan, Tran
         byte[] context = requestId != null && returnsRows() && execution.supportsRelease06()
                 ? new ResultContext(getEncodedDefinitions(), volatileValues.getValues()).encode()
                 : null;
-        Runnable submission = () -> getSubmitter()
+        Runnable directSubmission = () -> getSubmitter()
                 .submit(
                         execution,
                         requestId,
@@ -70,6 +71,9 @@ public abstract sealed class CommandPlan implements Plan permits WritePlan, Tran
                         result -> result.context() == null || Arrays.equals(result.context(), context)
                                 ? bound.formatter().apply(result)
                                 : formatFirstAnswer(execution, result));
+        Runnable submission = requestId != null && getSource().mayHaveChangedEvaluation()
+                ? new LegacyKeyLookup(execution, getLegacyPlans(), bound.tokens(), directSubmission)::lookUpNext
+                : directSubmission;
         if (requestId != null && FormerKeyLookup.mayPrecedeKeyChange(requestId, execution.getSchema())) {
             new FormerKeyLookup(execution, submission).start(getFormerPlans(execution.getSchema()), bound.tokens());
         } else {
@@ -202,6 +206,15 @@ public abstract sealed class CommandPlan implements Plan permits WritePlan, Tran
         if (plans == null) {
             plans = FormerKeyLookup.planUnderFormerKeys(getSource(), schema);
             formerPlans = plans;
+        }
+        return plans;
+    }
+
+    private List<LegacyKeyLookup.LegacyPlan> getLegacyPlans() {
+        List<LegacyKeyLookup.LegacyPlan> plans = legacyPlans;
+        if (plans == null) {
+            plans = LegacyKeyLookup.planInEarlierReleases(getSource());
+            legacyPlans = plans;
         }
         return plans;
     }

@@ -13,7 +13,11 @@ import java.util.function.Function;
  *
  * @param planner plans the same request under another schema
  */
-record PlanSource(Collection<Table> tables, Collection<UserType> types, Function<Schema, CommandPlan> planner) {
+record PlanSource(
+        Collection<Table> tables,
+        Collection<UserType> types,
+        boolean mayHaveChangedEvaluation,
+        Function<Schema, CommandPlan> planner) {
     /** Call once the statement is compiled. Keeps no reference to the schema of {@code scope}, because plans are cached. */
     static PlanSource capture(StatementScope scope, Function<StatementScope, CommandPlan> planner) {
         String keyspace = scope.getSchema().getSessionKeyspace();
@@ -21,6 +25,7 @@ record PlanSource(Collection<Table> tables, Collection<UserType> types, Function
         return new PlanSource(
                 scope.getSchema().getUsedTables(),
                 scope.getSchema().getUsedTypes(),
+                scope.getSchema().mayHaveChangedEvaluation(),
                 schema -> planner.apply(new StatementScope(new SchemaScope(schema, keyspace), markerCount)));
     }
 }

@@ -92,6 +92,7 @@ public final class WritePlan extends CommandPlan {
         return new PlanSource(
                 sources.stream().flatMap(source -> source.tables().stream()).toList(),
                 sources.stream().flatMap(source -> source.types().stream()).toList(),
+                sources.stream().anyMatch(PlanSource::mayHaveChangedEvaluation),
                 schema -> {
                     Map<WritePlan, WritePlan> replanned = new HashMap<>();
                     return combine(
