@@ -1,5 +1,7 @@
 package io.rondo.cli;
 
+import org.junit.jupiter.api.Test;
+import java.util.Objects;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -75,6 +77,34 @@ class RecoverRangeIT {
             }
             assertReplicasAreEqual(cluster, nodeCount);
         }
+    }
+
+    @Test
+    void newTableDoesNotGetTheIdOfALostTable() throws IOException {
+        try (TestCluster cluster = new TestCluster(directory)) {
+            cluster.start("--nodes 3");
+            cluster.run("kill --node 3");
+            UUID lostId = createTableAndGetId(cluster, 1);
+            cluster.run("wipe --node 1,2");
+            cluster.run("restart --node 3");
+            await().atMost(TestCluster.TIMEOUT).untilAsserted(() -> {
+                CommandResult result = recover(cluster, "--accept-data-loss");
+                assertThat(result.exitCode()).as(result.output()).isZero();
+            });
+
+            assertThat(createTableAndGetId(cluster, 3)).isNotEqualTo(lostId);
+        }
+    }
+
+    /** The UUID is a hash of the table's name and of the ID in its row keys. */
+    private static UUID createTableAndGetId(TestCluster cluster, int nodeId) {
+        return await().atMost(TestCluster.TIMEOUT).ignoreExceptionsInstanceOf(DriverException.class).until(() -> {
+            try (CqlSession session = cluster.connect(nodeId)) {
+                session.execute("CREATE KEYSPACE IF NOT EXISTS game WITH replication = {'class': 'NetworkTopologyStrategy', 'dc1': 3}");
+                session.execute("CREATE TABLE IF NOT EXISTS game.players (id int PRIMARY KEY)");
+                return session.execute("SELECT id FROM system_schema.tables WHERE keyspace_name = 'game'").one().getUuid(0);
+            }
+        }, Objects::nonNull);
     }
 
     private LossReport loseAndRecover(TestCluster cluster, int nodeCount) throws IOException {

@@ -210,6 +210,13 @@ final class DriverView implements ClusterView {
     }
 
     @Override
+    public int countMetadataLosses() {
+        return (int) snapshot.state().topology().losses().stream()
+                .filter(loss -> loss.ranges().get(getRanges().getMetadataRange()))
+                .count();
+    }
+
+    @Override
     public boolean mayLackMajority() {
         long downCount = snapshot.state().nodes().stream()
                 .filter(node -> !membership.getHealth(node.id()).isUp())

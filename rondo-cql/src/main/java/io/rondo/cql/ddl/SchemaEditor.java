@@ -27,12 +27,15 @@ import org.jspecify.annotations.Nullable;
 /** Computes the schema that results from applying a statement to a given one. */
 public final class SchemaEditor {
     private static final Pattern OBJECT_NAME = Pattern.compile("\\w{1,192}");
+    private static final int TABLE_ID_BLOCK_SIZE = 1 << 20;
+    private static final int TABLE_ID_GENERATION_COUNT = 16;
 
     private final Schema schema;
     private final SchemaScope scope;
     private final Replication replication;
     private final List<String> warnings = new ArrayList<>();
     private boolean supportsRelease06;
+    private int metadataLossCount;
 
     public SchemaEditor(Schema schema, @Nullable String sessionKeyspace, Replication replication) {
         this.schema = schema;
@@ -43,6 +46,10 @@ public final class SchemaEditor {
     /** Allows definitions that only release 0.6.0 can read. */
     public void setSupportsRelease06(boolean isSupported) {
         supportsRelease06 = isSupported;
+    }
+
+    public void setMetadataLossCount(int lossCount) {
+        metadataLossCount = lossCount;
     }
 
     /** Returns the new schema, or throws a {@link CqlException}. */
@@ -78,12 +85,22 @@ public final class SchemaEditor {
 
     /** Returns a schema in which the table has a new ID, and therefore no rows. */
     public Schema truncateTable(QualifiedName name) {
-        return editTable(name, false, (keyspace, table) -> keyspace.withTable(table.withId(schema.nextTableId())));
+        return editTable(name, false, (keyspace, table) -> keyspace.withTable(table.withId(selectTableId())));
     }
 
     /** What the client should know about the statements applied so far. */
     public List<String> getWarnings() {
         return warnings;
+    }
+
+    /**
+     * Rows can outlive the lost schema version that assigned their table ID. Blocks of IDs therefore belong to the generations in turn,
+     * and each loss of the metadata range starts the next generation.
+     */
+    private int selectTableId() {
+        int blockIndex = schema.nextTableId() / TABLE_ID_BLOCK_SIZE;
+        int skippedBlockCount = Math.floorMod(metadataLossCount - blockIndex, TABLE_ID_GENERATION_COUNT);
+        return Math.max(schema.nextTableId(), Math.multiplyExact(blockIndex + skippedBlockCount, TABLE_ID_BLOCK_SIZE));
     }
 
     private Schema createKeyspace(CreateKeyspace statement) {
@@ -106,7 +123,7 @@ public final class SchemaEditor {
         checkName("Table", name);
         if (!keyspace.tables().containsKey(name)) {
             return keyspace.withTable(
-                    TableEditor.create(statement, keyspace, schema.nextTableId(), supportsRelease06, warnings));
+                    TableEditor.create(statement, keyspace, selectTableId(), supportsRelease06, warnings));
         }
         if (!statement.isConditional()) {
             throw new AlreadyExistsException(keyspace.name(), name);

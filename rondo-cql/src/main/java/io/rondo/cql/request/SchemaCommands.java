@@ -197,7 +197,9 @@ final class SchemaCommands {
         if (schema.isRestoring()) {
             throw CqlException.invalid("The schema cannot change, because a restore is running or was interrupted");
         }
-        return new SchemaEditor(schema, keyspace, environment.cluster().getReplication());
+        SchemaEditor editor = new SchemaEditor(schema, keyspace, environment.cluster().getReplication());
+        editor.setMetadataLossCount(environment.cluster().countMetadataLosses());
+        return editor;
     }
 
     private static void checkUserKeyspace(QualifiedName target, @Nullable String sessionKeyspace) {

@@ -59,6 +59,11 @@ public interface ClusterView {
      */
     long getSchemaFence();
 
+    /** How often {@code recover-range} has forced the metadata range. */
+    default int countMetadataLosses() {
+        return 0;
+    }
+
     /** Whether so many nodes are down that some range may lack a majority. */
     default boolean mayLackMajority() {
         return true;

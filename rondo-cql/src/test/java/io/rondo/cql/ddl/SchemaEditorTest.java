@@ -71,6 +71,19 @@ class SchemaEditorTest {
                 .containsExactly(original.id(), truncatedId);
     }
 
+    /** A count that returns to 0 is that of a restored cluster. */
+    @Test
+    void neverReusesTheIdOfALostVersion() {
+        int lostId = truncateTable(0).nextTableId() - 1;
+        for (int lossCount : new int[] {1, 2, 0, 1, 15, 16, 17}) {
+            schema = truncateTable(lossCount);
+            assertThat(getTable().id()).isGreaterThan(lostId);
+            assertThat(schema.getRetiredTableIds()).accepts(lostId);
+            lostId = truncateTable(lossCount).nextTableId() - 1;
+            assertThat(lostId).isEqualTo(getTable().id() + 1);
+        }
+    }
+
     @Test
     void marksOnlyTablesWhoseColumnsChanged() {
         apply("ALTER TABLE t WITH comment = 'y'");
@@ -159,6 +172,12 @@ class SchemaEditorTest {
         SchemaEditor editor = new SchemaEditor(schema, "ks", REPLICATION);
         schema = editor.apply((SchemaStatement) StatementParser.parse(text).statement());
         return editor.getWarnings();
+    }
+
+    private Schema truncateTable(int metadataLossCount) {
+        SchemaEditor editor = new SchemaEditor(schema, null, REPLICATION);
+        editor.setMetadataLossCount(metadataLossCount);
+        return editor.truncateTable(TABLE);
     }
 
     private Table getTable() {
