@@ -45,6 +45,9 @@ public final class Backup {
     private static final String LOCK_FILE = "lock";
 
     private static final int MAX_ATTEMPTS = 5;
+    /** An impaired replica fails some more of its ranges in each attempt, so from this one on it loses them all. */
+    private static final int FIRST_REASSIGNING_ATTEMPT = 3;
+
     private static final long RENEWAL_INTERVAL_MICROS = BackupSource.LEASE_MICROS / 6;
     /** Requests for outcomes are small and wait for a journal sync, so a pass over all ranges needs many at a time. */
     private static final int OUTCOME_PARALLELISM = 24;
@@ -67,6 +70,7 @@ public final class Backup {
     private final long backupId = new SecureRandom().nextLong();
     private final Set<Address> leaseHolders = ConcurrentHashMap.newKeySet();
     private final Map<Integer, RangeCopy> copies = new ConcurrentHashMap<>();
+    private final Map<Integer, Integer> failureCountsByNodeId = new ConcurrentHashMap<>();
     private volatile String lastFailure = "";
 
     /** Asks {@code contact} for its cluster without retries, so that a wrong host or credential fails at once. */
@@ -224,10 +228,17 @@ public final class Backup {
 
     private void copyMissingRanges(Ranges ranges, int attempt) throws IOException, InterruptedException {
         Survey survey = surveyCluster();
+        Map<Integer, Integer> failureCounts = Map.copyOf(failureCountsByNodeId);
+        Comparator<ClusterStatus.Member> sourceOrder = Comparator.comparingInt(member -> failureCounts.getOrDefault(member.id(), 0));
         RangeRunner.RangeTask copyRows = range -> {
-            if (!copies.containsKey(range)) {
-                List<ClusterStatus.Member> sources = findSources(survey, ranges.getFirstToken(range));
-                Collections.rotate(sources, range + attempt);
+            List<ClusterStatus.Member> sources = findSources(survey, ranges.getFirstToken(range));
+            Collections.rotate(sources, range + attempt);
+            sources.sort(sourceOrder);
+            RangeCopy copy = copies.get(range);
+            if (copy == null) {
+                copyRows(range, sources);
+            } else if (attempt >= FIRST_REASSIGNING_ATTEMPT && !sources.isEmpty() && sourceOrder.compare(sources.getFirst(), copy.getReplica()) < 0) {
+                copy.stopCopy();
                 copyRows(range, sources);
             }
         };
@@ -284,6 +295,7 @@ public final class Backup {
 
     private void discardCopy(int range, RangeCopy copy, ChunkSource.ReplicaException failure) {
         lastFailure = String.valueOf(failure.getMessage());
+        failureCountsByNodeId.merge(copy.getReplica().id(), 1, Integer::sum);
         copy.stopCopy();
         copies.remove(range, copy);
     }

@@ -1,5 +1,12 @@
 package io.rondo.cli.backup;
 
+import static org.assertj.core.api.Assertions.assertThatCode;
+import io.rondo.testing.KnownBug;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiPredicate;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
@@ -52,6 +59,8 @@ class BackupTest {
     private final List<ClusterStatus.Member> members = new CopyOnWriteArrayList<>();
     private volatile int foreignNodeId;
     private volatile int partitionedNodeId;
+    private volatile BiPredicate<Integer, BackupRequest> isLagging = (_, _) -> false;
+    private volatile int rangeCount = RANGE_COUNT;
     private volatile int firstRowBytes;
     private volatile boolean isRestoring;
     private volatile List<Integer> plannedReplicas = REPLICAS;
@@ -101,6 +110,31 @@ class BackupTest {
                 .map(row -> (int) row.key()[0])
                 .hasSize(RANGE_COUNT)
                 .doesNotContain(nodeId);
+    }
+
+    @Test
+    void survivesNodeOnWhichMoreRangesLagInEachAttempt(@TempDir Path directory) throws Exception {
+        rangeCount = 32;
+        AtomicInteger holdCount = new AtomicInteger();
+        requestListener = path -> holdCount.addAndGet(path.endsWith("/hold") ? 1 : 0);
+        isLagging = (nodeId, request) -> nodeId == 3 && request.range() < 2 * holdCount.get();
+
+        assertThat(backUpRows(directory)).hasSize(rangeCount);
+    }
+
+    @Test
+    void survivesOneRangeThatLagsInEachAttempt(@TempDir Path directory) {
+        AtomicBoolean hasNewCopy = new AtomicBoolean();
+        AtomicInteger laggingRange = new AtomicInteger();
+        rangeCount = 8;
+        isLagging = (_, request) -> {
+            boolean losesHistory = request.range() == laggingRange.get() && request.pointMicros() == clusterMicros && hasNewCopy.getAndSet(false);
+            laggingRange.addAndGet(losesHistory ? 1 : 0);
+            hasNewCopy.compareAndSet(false, request.pointMicros() == BackupRequest.NO_POINT);
+            return losesHistory;
+        };
+
+        KnownBug.expectFailure("U51", () -> assertThatCode(() -> writeBackup(directory)).doesNotThrowAnyException());
     }
 
     @Test
@@ -180,7 +214,7 @@ class BackupTest {
     private List<Write> backUpRows(Path directory) throws IOException, InterruptedException {
         writeBackup(directory);
         List<Write> rows = new ArrayList<>();
-        for (int range = 0; range < RANGE_COUNT; range++) {
+        for (int range = 0; range < rangeCount; range++) {
             BlockFile.readWrites(Manifest.getRowFile(directory, range), rows::add);
         }
         return rows;
@@ -230,10 +264,13 @@ class BackupTest {
 
     private BackupMetadata createMetadata() {
         byte[] schema = new SchemaCodec().encode(Schema.EMPTY.toRestored(InheritedHorizon.NONE, isRestoring));
-        return new BackupMetadata(RANGE_COUNT, clusterMicros, 1, schema, new byte[0]);
+        return new BackupMetadata(rangeCount, clusterMicros, 1, schema, new byte[0]);
     }
 
     private BackupChunk createChunk(int nodeId, BackupRequest request) {
+        if (isLagging.test(nodeId, request)) {
+            return new BackupChunk(BackupChunk.Status.UNAVAILABLE, new byte[0], new byte[0], 0);
+        }
         if (request.pointMicros() != BackupRequest.NO_POINT) {
             BackupChunk.Status status =
                     nodeId == partitionedNodeId ? BackupChunk.Status.PENDING : BackupChunk.Status.LAST;
