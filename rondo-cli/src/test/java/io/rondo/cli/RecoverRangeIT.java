@@ -1,7 +1,5 @@
 package io.rondo.cli;
 
-import org.junit.jupiter.api.Test;
-import java.util.Objects;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -24,6 +22,7 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
@@ -35,6 +34,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -98,13 +98,21 @@ class RecoverRangeIT {
 
     /** The UUID is a hash of the table's name and of the ID in its row keys. */
     private static UUID createTableAndGetId(TestCluster cluster, int nodeId) {
-        return await().atMost(TestCluster.TIMEOUT).ignoreExceptionsInstanceOf(DriverException.class).until(() -> {
-            try (CqlSession session = cluster.connect(nodeId)) {
-                session.execute("CREATE KEYSPACE IF NOT EXISTS game WITH replication = {'class': 'NetworkTopologyStrategy', 'dc1': 3}");
-                session.execute("CREATE TABLE IF NOT EXISTS game.players (id int PRIMARY KEY)");
-                return session.execute("SELECT id FROM system_schema.tables WHERE keyspace_name = 'game'").one().getUuid(0);
-            }
-        }, Objects::nonNull);
+        return await().atMost(TestCluster.TIMEOUT)
+                .ignoreExceptionsInstanceOf(DriverException.class)
+                .until(
+                        () -> {
+                            try (CqlSession session = cluster.connect(nodeId)) {
+                                session.execute(
+                                        "CREATE KEYSPACE IF NOT EXISTS game WITH replication = {'class': 'NetworkTopologyStrategy', 'dc1': 3}");
+                                session.execute("CREATE TABLE IF NOT EXISTS game.players (id int PRIMARY KEY)");
+                                return session.execute(
+                                                "SELECT id FROM system_schema.tables WHERE keyspace_name = 'game'")
+                                        .one()
+                                        .getUuid(0);
+                            }
+                        },
+                        Objects::nonNull);
     }
 
     private LossReport loseAndRecover(TestCluster cluster, int nodeCount) throws IOException {

@@ -98,7 +98,8 @@ final class ClientService {
                 view.getReplicationFactor(),
                 membership.getClock(),
                 range -> view.isSweeper(range, storageUsage.get().pressure() != DiskPressure.NONE),
-                new CoveredSchema(processor::getSchema, view::checkSchemaCoverage));
+                new CoveredSchema(processor::getSchema, view::checkSchemaCoverage),
+                view::supportsRelease06);
     }
 
     /** Blocks until the schema is current and the port is bound. */

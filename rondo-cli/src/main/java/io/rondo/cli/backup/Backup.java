@@ -229,7 +229,8 @@ public final class Backup {
     private void copyMissingRanges(Ranges ranges, int attempt) throws IOException, InterruptedException {
         Survey survey = surveyCluster();
         Map<Integer, Integer> failureCounts = Map.copyOf(failureCountsByNodeId);
-        Comparator<ClusterStatus.Member> sourceOrder = Comparator.comparingInt(member -> failureCounts.getOrDefault(member.id(), 0));
+        Comparator<ClusterStatus.Member> sourceOrder =
+                Comparator.comparingInt(member -> failureCounts.getOrDefault(member.id(), 0));
         RangeRunner.RangeTask copyRows = range -> {
             List<ClusterStatus.Member> sources = findSources(survey, ranges.getFirstToken(range));
             Collections.rotate(sources, range + attempt);
@@ -237,7 +238,9 @@ public final class Backup {
             RangeCopy copy = copies.get(range);
             if (copy == null) {
                 copyRows(range, sources);
-            } else if (attempt >= FIRST_REASSIGNING_ATTEMPT && !sources.isEmpty() && sourceOrder.compare(sources.getFirst(), copy.getReplica()) < 0) {
+            } else if (attempt >= FIRST_REASSIGNING_ATTEMPT
+                    && !sources.isEmpty()
+                    && sourceOrder.compare(sources.getFirst(), copy.getReplica()) < 0) {
                 copy.stopCopy();
                 copyRows(range, sources);
             }

@@ -1,13 +1,7 @@
 package io.rondo.cli.backup;
 
-import static org.assertj.core.api.Assertions.assertThatCode;
-import io.rondo.testing.KnownBug;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.BiPredicate;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import com.sun.net.httpserver.HttpExchange;
@@ -29,6 +23,7 @@ import io.rondo.server.backup.BackupMetadata;
 import io.rondo.server.backup.HoldRequest;
 import io.rondo.server.backup.HoldResponse;
 import io.rondo.server.format.Json;
+import io.rondo.testing.KnownBug;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.Writer;
@@ -41,6 +36,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -128,13 +126,16 @@ class BackupTest {
         AtomicInteger laggingRange = new AtomicInteger();
         rangeCount = 8;
         isLagging = (_, request) -> {
-            boolean losesHistory = request.range() == laggingRange.get() && request.pointMicros() == clusterMicros && hasNewCopy.getAndSet(false);
+            boolean losesHistory = request.range() == laggingRange.get()
+                    && request.pointMicros() == clusterMicros
+                    && hasNewCopy.getAndSet(false);
             laggingRange.addAndGet(losesHistory ? 1 : 0);
             hasNewCopy.compareAndSet(false, request.pointMicros() == BackupRequest.NO_POINT);
             return losesHistory;
         };
 
-        KnownBug.expectFailure("U51", () -> assertThatCode(() -> writeBackup(directory)).doesNotThrowAnyException());
+        KnownBug.expectFailure(
+                "U51", () -> assertThatCode(() -> writeBackup(directory)).doesNotThrowAnyException());
     }
 
     @Test

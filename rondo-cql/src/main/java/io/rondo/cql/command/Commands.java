@@ -19,6 +19,7 @@ public final class Commands {
     static final int BOUNDED_WRITE = 11;
 
     static final int BOUNDED = 12;
+    static final int TTL_CLAMPING_RECLAIM = 13;
 
     static final int STAMPED_WRITE = 20;
     static final int METADATA_RECEIPT = 21;
@@ -38,7 +39,7 @@ public final class Commands {
             case STATUS_BEFORE_UPGRADE -> StatusCommand.readBeforeUpgrade(reader);
             case UNRECORDED_RECLAIM -> UnrecordedReclaimCommand.read(reader);
             case STATUS -> StatusCommand.read(reader);
-            case RECLAIM -> ReclaimCommand.read(reader);
+            case RECLAIM, TTL_CLAMPING_RECLAIM -> ReclaimCommand.read(reader, tag == TTL_CLAMPING_RECLAIM);
             case PRUNE -> PruneCommand.read(reader);
             default -> throw new IllegalArgumentException("Unknown command tag " + tag);
         };

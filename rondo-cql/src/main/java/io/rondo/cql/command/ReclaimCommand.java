@@ -30,8 +30,14 @@ import org.jspecify.annotations.Nullable;
  * @param expiredRows read again, because a row may have been rewritten; an interval has limits
  * @param outcomes an interval ends at the successor of an outcome's key
  * @param retiredRows of tables that have been dropped or truncated
+ * @param clampsOnlyTtlCells false for the rule of release 0.5.0, which also lowers the write times of other cells
  */
-public record ReclaimCommand(List<Span> expiredRows, List<Span> outcomes, List<Span> retiredRows, long horizonToken)
+public record ReclaimCommand(
+        List<Span> expiredRows,
+        List<Span> outcomes,
+        List<Span> retiredRows,
+        long horizonToken,
+        boolean clampsOnlyTtlCells)
         implements Command {
     /** An interval deletion slows later reads more than a few point deletions. */
     public static final int MIN_INTERVAL_ROWS = 64;
@@ -65,7 +71,8 @@ public record ReclaimCommand(List<Span> expiredRows, List<Span> outcomes, List<S
 
     @Override
     public byte[] encode() {
-        ByteWriter writer = Writers.create(1024).writeByte(Commands.RECLAIM);
+        ByteWriter writer =
+                Writers.create(1024).writeByte(clampsOnlyTtlCells ? Commands.TTL_CLAMPING_RECLAIM : Commands.RECLAIM);
         for (List<Span> spans : List.of(expiredRows, outcomes, retiredRows)) {
             new ReadCommand(spans).write(writer);
         }
@@ -84,8 +91,8 @@ public record ReclaimCommand(List<Span> expiredRows, List<Span> outcomes, List<S
     }
 
     /** Whether the table row {@code value} has a cell that has expired, or whose TTL has not started. */
-    public static boolean needsRewrite(byte[] value, long timestampMicros) {
-        return StoredRow.isPostdated(value, timestampMicros)
+    public static boolean needsRewrite(byte[] value, long timestampMicros, boolean clampsOnlyTtlCells) {
+        return StoredRow.isPostdated(value, timestampMicros, clampsOnlyTtlCells)
                 || StoredRow.expiresBetween(value, Long.MIN_VALUE, timestampMicros);
     }
 
@@ -122,12 +129,13 @@ public record ReclaimCommand(List<Span> expiredRows, List<Span> outcomes, List<S
         return List.of(new Span(start, end, span.isReversed(), run.rowLimit(), run.byteLimit()));
     }
 
-    static ReclaimCommand read(ByteReader reader) {
+    static ReclaimCommand read(ByteReader reader, boolean clampsOnlyTtlCells) {
         return new ReclaimCommand(
                 ReadCommand.read(reader).spans(),
                 ReadCommand.read(reader).spans(),
                 ReadCommand.read(reader).spans(),
-                reader.readLong());
+                reader.readLong(),
+                clampsOnlyTtlCells);
     }
 
     private void deleteOutcomes(Workspace workspace, long timestampMicros) {
@@ -147,7 +155,7 @@ public record ReclaimCommand(List<Span> expiredRows, List<Span> outcomes, List<S
         }
     }
 
-    private static void deleteExpiredRows(Workspace workspace, Span span, long timestampMicros) {
+    private void deleteExpiredRows(Workspace workspace, Span span, long timestampMicros) {
         Page page = workspace.scan(span);
         List<Row> rows = span.isReversed() ? page.rows().reversed() : page.rows();
         int startIndex = 0;
@@ -159,9 +167,10 @@ public record ReclaimCommand(List<Span> expiredRows, List<Span> outcomes, List<S
         }
         for (Row row : rows) {
             if (Partition.getTableId(row.key()) != Partition.NO_TABLE
-                    && needsRewrite(row.value(), timestampMicros)
+                    && needsRewrite(row.value(), timestampMicros, clampsOnlyTtlCells)
                     && !isExpiredRow(row.value(), timestampMicros)) {
-                workspace.write(new Write.Put(row.key(), StoredRow.clampWriteTimes(row.value(), timestampMicros)));
+                workspace.write(new Write.Put(
+                        row.key(), StoredRow.clampWriteTimes(row.value(), timestampMicros, clampsOnlyTtlCells)));
             }
         }
     }

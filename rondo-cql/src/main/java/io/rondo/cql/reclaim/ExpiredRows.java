@@ -23,8 +23,9 @@ public final class ExpiredRows {
     private ExpiredRows() {}
 
     /** The commands that delete the expired rows of each page of {@code result} that has at least {@code minRowCount}. */
-    public static List<ReclaimCommand> createCommands(List<Span> spans, ReadResult result, int minRowCount) {
-        Garbage garbage = new Garbage(result.observedMicros(), 0, _ -> false);
+    public static List<ReclaimCommand> createCommands(
+            List<Span> spans, ReadResult result, int minRowCount, boolean supportsRelease06) {
+        Garbage garbage = new Garbage(result.observedMicros(), 0, _ -> false, supportsRelease06);
         List<ReclaimCommand> commands = new ArrayList<>();
         for (int index = 0; index < result.pages().size(); index++) {
             Page page = result.pages().get(index);

@@ -17,7 +17,7 @@ import java.util.function.IntPredicate;
 import java.util.stream.Gatherers;
 
 /** Finds the garbage in adjacent rows of one range, and divides it into commands. */
-record Garbage(long nowMicros, long calendarMicros, IntPredicate isRetiredTable) {
+record Garbage(long nowMicros, long calendarMicros, IntPredicate isRetiredTable, boolean supportsRelease06) {
     /** A command blocks its tokens for a round trip, and an event loop for about 10 µs a token. */
     private static final int MAX_SPANS_PER_COMMAND = 64;
 
@@ -63,7 +63,8 @@ record Garbage(long nowMicros, long calendarMicros, IntPredicate isRetiredTable)
                         selectSpans(batch, Kind.EXPIRED_ROW),
                         selectSpans(batch, Kind.OUTCOME),
                         selectSpans(batch, Kind.RETIRED_ROW),
-                        horizonToken))
+                        horizonToken,
+                        supportsRelease06))
                 .toList();
     }
 
@@ -83,7 +84,7 @@ record Garbage(long nowMicros, long calendarMicros, IntPredicate isRetiredTable)
         if (isRetiredTable.test(tableId)) {
             return Kind.RETIRED_ROW;
         }
-        return StoredRow.isEmpty(row.value()) || ReclaimCommand.needsRewrite(row.value(), nowMicros)
+        return StoredRow.isEmpty(row.value()) || ReclaimCommand.needsRewrite(row.value(), nowMicros, supportsRelease06)
                 ? Kind.EXPIRED_ROW
                 : Kind.LIVE;
     }

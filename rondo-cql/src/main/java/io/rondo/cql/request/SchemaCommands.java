@@ -197,7 +197,8 @@ final class SchemaCommands {
         if (schema.isRestoring()) {
             throw CqlException.invalid("The schema cannot change, because a restore is running or was interrupted");
         }
-        SchemaEditor editor = new SchemaEditor(schema, keyspace, environment.cluster().getReplication());
+        SchemaEditor editor =
+                new SchemaEditor(schema, keyspace, environment.cluster().getReplication());
         editor.setMetadataLossCount(environment.cluster().countMetadataLosses());
         return editor;
     }

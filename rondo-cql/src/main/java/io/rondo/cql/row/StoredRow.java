@@ -166,18 +166,23 @@ public final class StoredRow {
     }
 
     /** Whether the table row {@code encoded} has a TTL, and a wrong clock of release 0.4.0 has dated it after {@code nowMicros}. */
-    public static boolean isPostdated(byte[] encoded, long nowMicros) {
+    public static boolean isPostdated(byte[] encoded, long nowMicros, boolean checksOnlyTtlCells) {
+        long maxWriteMicros = Timestamp.toClusterMicros(nowMicros) + MAX_RESTORED_LEAD_MICROS;
         return encoded[0] == FORMAT_VERSION
                 && (encoded[ROW_FLAGS_OFFSET] & Cell.HAS_TTL) != 0
-                && ByteBuffer.wrap(encoded).getLong(HEADER_LENGTH - Long.BYTES)
-                        > Timestamp.toClusterMicros(nowMicros) + MAX_RESTORED_LEAD_MICROS;
+                && ByteBuffer.wrap(encoded).getLong(HEADER_LENGTH - Long.BYTES) > maxWriteMicros
+                && (!checksOnlyTtlCells
+                        || decode(encoded, nowMicros).getAllCells().stream()
+                                .anyMatch(cell -> cell.getTtlSeconds() > 0 && cell.getWriteMicros() > maxWriteMicros));
     }
 
     /** The table row {@code encoded} without its expired cells, and with no write time after {@code nowMicros}, so that each TTL runs. */
-    public static byte[] clampWriteTimes(byte[] encoded, long nowMicros) {
+    public static byte[] clampWriteTimes(byte[] encoded, long nowMicros, boolean clampsOnlyTtlCells) {
         RowEncoder encoder = new RowEncoder();
         for (Cell cell : decode(encoded, nowMicros).getAllCells()) {
-            long writeMicros = Math.min(cell.getWriteMicros(), Timestamp.toClusterMicros(nowMicros));
+            long writeMicros = clampsOnlyTtlCells && cell.getTtlSeconds() == 0
+                    ? cell.getWriteMicros()
+                    : Math.min(cell.getWriteMicros(), Timestamp.toClusterMicros(nowMicros));
             encoder.addCell(
                     new Cell(cell.getColumnId(), cell.getKey(), cell.getValue(), writeMicros, cell.getTtlSeconds()));
         }

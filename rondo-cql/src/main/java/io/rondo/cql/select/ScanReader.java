@@ -126,7 +126,8 @@ final class ScanReader implements Callback<List<ReadResult>> {
                         List.of(source.getFetchedSpan(index)),
                         new ReadResult(
                                 List.of(result.pages().getLast()), result.committedMicros(), result.observedMicros()),
-                        source.hasRestartedPartition() ? 1 : ReclaimCommand.MIN_INTERVAL_ROWS));
+                        source.hasRestartedPartition() ? 1 : ReclaimCommand.MIN_INTERVAL_ROWS,
+                        execution.supportsRelease06()));
             }
             if (commands.isEmpty() && source.hasRestartedPartition()) {
                 pruneDroppedCells(results.getFirst().pages().getLast());

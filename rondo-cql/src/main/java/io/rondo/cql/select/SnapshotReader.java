@@ -156,8 +156,8 @@ final class SnapshotReader implements Callback<ReadResult> {
             execution.complete(page);
             builder.release();
             if (fetchCount > 1 && execution.isUpgradeComplete()) {
-                List<ReclaimCommand> commands =
-                        ExpiredRows.createCommands(fetchedSpans, result, ReclaimCommand.MIN_INTERVAL_ROWS);
+                List<ReclaimCommand> commands = ExpiredRows.createCommands(
+                        fetchedSpans, result, ReclaimCommand.MIN_INTERVAL_ROWS, execution.supportsRelease06());
                 ExpiredRows.submitInTurn(execution.getDatabase(), commands.iterator(), _ -> {});
             }
         } else if (fetchCount >= MAX_FETCH_COUNT) {
@@ -192,7 +192,7 @@ final class SnapshotReader implements Callback<ReadResult> {
     /** Deleting a long run of expired rows takes the place of higher limits once those cannot rise. */
     private void reclaimAndFetch(ReadResult result) {
         List<ReclaimCommand> commands = reclaimCount < MAX_RECLAIM_COUNT && execution.isUpgradeComplete()
-                ? ExpiredRows.createCommands(fetchedSpans, result, MIN_RECLAIMED_ROWS)
+                ? ExpiredRows.createCommands(fetchedSpans, result, MIN_RECLAIMED_ROWS, execution.supportsRelease06())
                 : List.of();
         deferredCommands = canDeferDeletions(result) ? commands : List.of();
         if (commands.isEmpty() || !deferredCommands.isEmpty()) {

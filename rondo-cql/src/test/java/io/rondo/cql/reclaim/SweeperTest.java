@@ -23,11 +23,11 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class SweeperTest {
-    private final TestSession session =
-            new TestSession("CREATE TABLE items (player int, item int, PRIMARY KEY (player, item))");
+    private final TestSession session = new TestSession(
+            "CREATE TABLE items (player int, item int, name text, lease int, PRIMARY KEY (player, item))");
     private final CheckedDatabase database = session.getDatabase();
     private final Sweeper sweeper =
-            new Sweeper(database, CheckedDatabase.RANGES, 1, database, range -> true, session::getSchema);
+            new Sweeper(database, CheckedDatabase.RANGES, 1, database, range -> true, session::getSchema, () -> true);
 
     @Test
     void deletesExpiredOutcomesOfColdAndHotTokens() {
@@ -133,7 +133,8 @@ final class SweeperTest {
         AtomicLong storedVersion = new AtomicLong(6);
         CoveredSchema covered = new CoveredSchema(
                 () -> schema, version -> CompletableFuture.completedFuture(version <= storedVersion.get()));
-        Sweeper nodeSweeper = new Sweeper(database, CheckedDatabase.RANGES, 1, database, _ -> true, covered);
+        Sweeper nodeSweeper =
+                new Sweeper(database, CheckedDatabase.RANGES, 1, database, _ -> true, covered, () -> true);
 
         database.advanceSeconds(3600);
         IntStream.range(0, 1000).forEach(_ -> nodeSweeper.runStep(StorageUsage.EMPTY));
@@ -173,7 +174,7 @@ final class SweeperTest {
     void keepsRowsThatWereWrittenAfterTheRead() {
         IntStream.range(0, 300).forEach(item -> insertItem(0, 2 * item, "TTL 1"));
         database.advanceSeconds(2);
-        List<ReclaimCommand> commands = new Garbage(database.getClusterMicros(), 0, _ -> false)
+        List<ReclaimCommand> commands = new Garbage(database.getClusterMicros(), 0, _ -> false, true)
                 .createCommands(
                         Span.ofInterval(Keys.getTokenStart(Long.MIN_VALUE), Keys.getTokenEnd(Long.MAX_VALUE)),
                         new Page(database.getRows(), false),
@@ -199,6 +200,23 @@ final class SweeperTest {
         database.advanceSeconds(61);
 
         assertThat(session.run("SELECT item FROM items")).containsExactly("1");
+    }
+
+    @Test
+    void keepsTheWriteTimeOfALaterDatedCellWithoutTtl() {
+        database.setTimestampLeadSeconds(365 * 86_400);
+        session.run("INSERT INTO items (player, item, name) VALUES (0, 0, 'sword')");
+        database.rebaseTimestamps();
+        List<String> expected = session.run("SELECT writetime(name) FROM items");
+        session.run("UPDATE items USING TTL 60 SET lease = 1 WHERE player = 0 AND item = 0");
+        database.getCommands().clear();
+        sweep();
+        assertThat(database.getCommands()).isEmpty();
+
+        database.advanceSeconds(3600);
+        sweep();
+        assertThat(database.getCommands()).hasSize(1);
+        assertThat(session.run("SELECT writetime(name) FROM items")).isEqualTo(expected);
     }
 
     private void insertItem(int player, int item, String using) {

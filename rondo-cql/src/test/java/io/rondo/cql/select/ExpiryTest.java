@@ -1,11 +1,14 @@
 package io.rondo.cql.select;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.rondo.cql.plan.Plan;
 import io.rondo.cql.testing.CheckedDatabase;
 import io.rondo.cql.testing.TestSession;
 import io.rondo.cql.type.Values;
+import io.rondo.protocol.api.Failure;
+import io.rondo.testing.KnownBug;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -30,6 +33,18 @@ final class ExpiryTest {
         assertThat(database.getCommands()).hasSize(1);
         assertThat(session.run("INSERT INTO leases (name, slot, owner) VALUES ('a', 0, 'y') IF NOT EXISTS"))
                 .containsExactly("true");
+    }
+
+    @Test
+    void readSeesExpiryWhileNoReplicaCanStoreATransaction() {
+        session.run("INSERT INTO leases (name, slot) VALUES ('a', 0) USING TTL 10");
+        database.advanceSeconds(10);
+        database.setCommandFailure(Failure.DISK_FULL);
+
+        KnownBug.expectFailure(
+                "U50",
+                () -> assertThatCode(() -> session.run("SELECT * FROM leases WHERE name = 'a'"))
+                        .doesNotThrowAnyException());
     }
 
     @Test

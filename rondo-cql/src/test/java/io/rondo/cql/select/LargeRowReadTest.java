@@ -60,8 +60,8 @@ final class LargeRowReadTest {
         List<Span> spans = List.of(Span.ofKey(Keys.getTokenStart(1)));
         BoundedDatabase database = new BoundedDatabase(session.getDatabase(), () -> true, ROW_BYTES);
 
-        for (Command command :
-                List.of(new ReclaimCommand(spans, List.of(), List.of(), 0), new PruneCommand(spans, new int[0]))) {
+        for (Command command : List.of(
+                new ReclaimCommand(spans, List.of(), List.of(), 0, true), new PruneCommand(spans, new int[0]))) {
             CompletableFuture<byte[]> result = new CompletableFuture<>();
             database.submit(command, StoredValue.createCallback(result, Failure.TIMEOUT));
 

@@ -51,6 +51,7 @@ public final class CheckedDatabase implements Database, Clock {
     private IntConsumer readListener = _ -> {};
     private Runnable beforeNextCommand = () -> {};
     private Failure failure;
+    private Failure commandFailure;
     private boolean isNextCommandDropped;
 
     public void advanceSeconds(long seconds) {
@@ -101,6 +102,12 @@ public final class CheckedDatabase implements Database, Clock {
     /** Makes every request fail with {@code failure}, or with null succeed again. */
     public void setFailure(Failure failure) {
         this.failure = failure;
+        setCommandFailure(failure);
+    }
+
+    /** Like {@link #setFailure}, but reads go on. */
+    public void setCommandFailure(Failure failure) {
+        commandFailure = failure;
     }
 
     /** Times out the next command, and drops it as after a recovery with data loss that spares its tokens. */
@@ -156,8 +163,8 @@ public final class CheckedDatabase implements Database, Clock {
 
     @Override
     public void submit(Command submitted, Callback<byte[]> callback) {
-        if (failure != null) {
-            callback.onFailure(failure);
+        if (commandFailure != null) {
+            callback.onFailure(commandFailure);
             return;
         }
         Runnable action = beforeNextCommand;

@@ -71,7 +71,8 @@ public final class TestSession {
 
     /** Runs a pass of the sweeper. */
     public void sweep() {
-        Sweeper sweeper = new Sweeper(database, CheckedDatabase.RANGES, 1, database, _ -> true, () -> schema);
+        Sweeper sweeper =
+                new Sweeper(database, CheckedDatabase.RANGES, 1, database, _ -> true, () -> schema, () -> true);
         IntStream.range(0, 1000).forEach(_ -> sweeper.runStep(StorageUsage.EMPTY));
     }
 

@@ -255,6 +255,7 @@ public final class CqlWorkload {
                 1,
                 process.getClock(),
                 _ -> true,
-                () -> Schema.EMPTY);
+                () -> Schema.EMPTY,
+                () -> true);
     }
 }
