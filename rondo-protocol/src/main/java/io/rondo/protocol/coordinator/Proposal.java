@@ -4,6 +4,7 @@ import static io.rondo.protocol.Invariants.checkState;
 import static java.util.Objects.requireNonNull;
 
 import io.rondo.protocol.api.Command;
+import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.execution.Program;
 import io.rondo.protocol.host.Event;
 import io.rondo.protocol.message.Accept;
@@ -89,6 +90,7 @@ final class Proposal {
     private @Nullable AcceptRound acceptRound;
     private Phase phase = Phase.VOTING;
     private Event path = Event.COMMAND_RECOVERED;
+    private List<Request> lostInputRequests = List.of();
     private long commitMicros;
 
     /** When the next request times out or, once all have, when the proposal ends. */
@@ -161,6 +163,9 @@ final class Proposal {
             hasSeenStaleSchema |= refusal.reason() instanceof Refusal.StaleSchema;
             if (!isMajorityPossible(index)) {
                 coordinator.capacity.recordRefusal(refusal);
+                if (refusal.reason() instanceof Refusal.LostInput(List<Integer> commandIndexes)) {
+                    lostInputRequests = commandIndexes.stream().map(batch::get).toList();
+                }
             }
             evaluateVotes();
         }
@@ -212,7 +217,7 @@ final class Proposal {
     private void deliverOrHoldResults(Message.ForTransaction decision, List<byte[]> results) {
         if (durabilityWait == null || hasTimedOut) {
             finish();
-            listener.onResults(batch, results, path);
+            deliverResults(batch, results);
             return;
         }
         durabilityWait.start(decision);
@@ -222,9 +227,20 @@ final class Proposal {
         releaseStoredRequests();
     }
 
+    /** The {@code requests} beyond {@code results} did not run, and those with a lost input never can. */
+    private void deliverResults(List<Request> requests, List<byte[]> results) {
+        for (int index = results.size(); index < requests.size(); index++) {
+            Request request = requests.get(index);
+            if (!request.isAnswered && lostInputRequests.contains(request)) {
+                request.fail(Failure.UNAVAILABLE);
+            }
+        }
+        listener.onResults(requests, results, path);
+    }
+
     private void releaseStoredRequests() {
         if (durabilityWait != null && durabilityWait.hasStarted() && !predatesLoss()) {
-            durabilityWait.releaseRequests((requests, results) -> listener.onResults(requests, results, path));
+            durabilityWait.releaseRequests(this::deliverResults);
             if (durabilityWait.getHeldRequests().isEmpty()) {
                 finish();
             }

@@ -1,6 +1,7 @@
 package io.rondo.protocol.execution;
 
 import io.rondo.protocol.Settings;
+import io.rondo.protocol.api.Command;
 import io.rondo.protocol.api.CommandDecoder;
 import io.rondo.protocol.host.Cancellation;
 import io.rondo.protocol.host.LargeInputLocks;
@@ -44,6 +45,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the input of a transaction from this engine's rows, for an execution here or elsewhere. */
@@ -117,13 +119,22 @@ public final class RowSource {
             if (rowDamage.hasLostKeys(token) && state.findTxn(request.id()) == null) {
                 program = program != null ? program : Program.decode(request.definition(), commandDecoder);
                 if (rowDamage.isAnyLost(program.getSpans(index))) {
-                    Refusal.Reason reason = new Refusal.Blocked(settings.barrierIntervalMicros() / 4);
+                    Refusal.Reason reason = scheduler.supportsRelease06()
+                            ? new Refusal.LostInput(findCommandsWithLostInput(program.getCommands()))
+                            : new Refusal.Blocked(settings.barrierIntervalMicros() / 4);
                     outbox.send(sender, new Refusal(request.id(), Ballot.ZERO, token, reason));
                     return true;
                 }
             }
         }
         return false;
+    }
+
+    private List<Integer> findCommandsWithLostInput(List<Command> commands) {
+        return IntStream.range(0, commands.size())
+                .filter(index -> rowDamage.isAnyLost(commands.get(index).getReads()))
+                .boxed()
+                .toList();
     }
 
     /** Sends the rows that the coordinator asked for along with the vote, so that it needs no second round trip. */

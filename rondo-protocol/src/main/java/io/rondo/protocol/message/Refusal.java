@@ -5,6 +5,7 @@ import io.rondo.protocol.bytes.ByteWriter;
 import io.rondo.protocol.codec.TxnCodec;
 import io.rondo.protocol.txn.Ballot;
 import io.rondo.protocol.txn.TxnId;
+import java.util.List;
 
 /** Says why a replica does not serve {@link PreAccept}, {@link Accept}, {@link Recover} or {@link ReadRows} for one token. */
 public record Refusal(TxnId id, Ballot ballot, long token, Reason reason) implements Message.Reply {
@@ -34,6 +35,9 @@ public record Refusal(TxnId id, Ballot ballot, long token, Reason reason) implem
     /** The replica has no memory for the range. Requires message version 5. */
     public record Full(long retryDelayMicros) implements Reason {}
 
+    /** These commands of the transaction read a row that all replicas have lost. Sent only once every node runs 0.6.0. */
+    public record LostInput(List<Integer> commandIndexes) implements Reason {}
+
     @Override
     public void writeTo(ByteWriter buffer) {
         TxnCodec.writeId(buffer, id);
@@ -48,6 +52,8 @@ public record Refusal(TxnId id, Ballot ballot, long token, Reason reason) implem
             case NoRecord(long fenceMicros) -> buffer.writeByte(5).writeLong(fenceMicros);
             case Blocked(long retryDelayMicros) -> buffer.writeByte(6).writeLong(retryDelayMicros);
             case Full(long retryDelayMicros) -> buffer.writeByte(7).writeLong(retryDelayMicros);
+            case LostInput(List<Integer> indexes) ->
+                buffer.writeByte(8).writeLong(0).writeList(indexes, ByteWriter::writeInt);
         }
     }
 
@@ -56,10 +62,10 @@ public record Refusal(TxnId id, Ballot ballot, long token, Reason reason) implem
                 TxnCodec.readId(buffer),
                 TxnCodec.readBallot(buffer),
                 buffer.readLong(),
-                decodeReason(buffer.readByte(), buffer.readLong()));
+                decodeReason(buffer.readByte(), buffer.readLong(), buffer));
     }
 
-    private static Reason decodeReason(int type, long value) {
+    private static Reason decodeReason(int type, long value, ByteReader buffer) {
         return switch (type) {
             case 0 -> new Preempted(value);
             case 1 -> new Fenced(value);
@@ -69,6 +75,7 @@ public record Refusal(TxnId id, Ballot ballot, long token, Reason reason) implem
             case 5 -> new NoRecord(value);
             case 6 -> new Blocked(value);
             case 7 -> new Full(value);
+            case 8 -> new LostInput(buffer.readList(ByteReader::readInt));
             default -> throw new IllegalArgumentException("unknown refusal reason " + type);
         };
     }

@@ -210,7 +210,9 @@ class DamageScenarioTest {
 
         long failureCount =
                 intactWrites.stream().filter(write -> !write.isSuccessful()).count();
-        KnownBug.expectFailure("U48", () -> assertThat(failureCount).isZero());
+        assertThat(failureCount).isZero();
+        scenario.awaitSuccess(scenario.submit(1, new Statement(Statement.Kind.DELETE_INTERVAL, TOKEN_A, 2, 1)));
+        scenario.finish();
     }
 
     @Test
