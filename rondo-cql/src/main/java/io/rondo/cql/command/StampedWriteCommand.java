@@ -181,7 +181,7 @@ final class StampedWriteCommand implements Command {
     static ByteWriter writeStamp(ByteWriter writer, WriteStamp stamp) {
         return WriteReceipt.writeOrigin(writer.writeLong(stamp.hash()).writeLong(stamp.renewedHash()), stamp.origin())
                 .writeBoolean(stamp.isUnique())
-                .writeByte(stamp.renewal().ordinal());
+                .writeByte(stamp.renewal().ordinal()).writeBoolean(stamp.canAlwaysResend());
     }
 
     static WriteStamp readStamp(ByteReader reader) {
@@ -190,7 +190,7 @@ final class StampedWriteCommand implements Command {
                 reader.readLong(),
                 WriteReceipt.readOrigin(reader),
                 reader.readBoolean(),
-                RENEWALS[reader.readByte()]);
+                RENEWALS[reader.readByte()], reader.readBoolean());
     }
 
     @Override
@@ -239,7 +239,12 @@ final class StampedWriteCommand implements Command {
         Refusal suspicion = receipt.findSuspicion(stamp, earlierResponse, timestampMicros);
         Refusal refusal = suspicion == null ? null : findRefusal(suspicion, receipt, workspace, timestampMicros);
         if (refusal == null && mayOvertakeAppliedCopy(receipt, workspace, timestampMicros)) {
-            refusal = Refusal.UNCHECKED_RESPONSE;
+            if (!receipt.origin().equals(checkedOrigin)) {
+                refusal = Refusal.UNCHECKED_RESPONSE;
+            } else if (stamp.canAlwaysResend()) {
+                // The driver can process two responses in another order than they were sent.
+                refusal = suspicion;
+            }
         }
         if (refusal != null) {
             WriteReceipt updated = receipt.recordRefusal(refusal, stamp, timestampMicros);
@@ -312,10 +317,9 @@ final class StampedWriteCommand implements Command {
         return streamDeletedSpans().allMatch(span -> workspace.scan(span).rows().isEmpty()) ? null : refusal;
     }
 
-    /** Whether this write would be answered as not applied, while a copy that has applied since the last check may be unanswered. */
+    /** Whether this write would be answered as not applied, although a copy of it may have been applied. */
     private boolean mayOvertakeAppliedCopy(WriteReceipt receipt, Workspace workspace, long timestampMicros) {
         return receipt.isApplied()
-                && !receipt.origin().equals(checkedOrigin)
                 && receipt.mayBeOfSameRequest(stamp)
                 && !write.getProgram().checks().isEmpty()
                 && !wouldApply(workspace, timestampMicros);

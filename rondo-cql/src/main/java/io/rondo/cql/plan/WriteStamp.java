@@ -10,8 +10,9 @@ import io.rondo.protocol.api.WriteOrigin;
  * @param origin its connection differs between copies. Its timestamp is compared only with others of the same hash, and a later
  *     copy never has a lower one.
  * @param isUnique whether the driver gives no two requests the same timestamp
+ * @param canAlwaysResend whether the driver resends the write after any number of {@code UNPREPARED}, and only if it still waits
  */
-public record WriteStamp(long hash, long renewedHash, WriteOrigin origin, boolean isUnique, Renewal renewal) {
+public record WriteStamp(long hash, long renewedHash, WriteOrigin origin, boolean isUnique, Renewal renewal, boolean canAlwaysResend) {
     /** By how much the writes that one client sends concurrently normally overtake each other. */
     public static final long MAX_REORDERING_MICROS = 250_000;
 
@@ -25,7 +26,7 @@ public record WriteStamp(long hash, long renewedHash, WriteOrigin origin, boolea
     }
 
     public WriteStamp(long hash, WriteOrigin origin, boolean isUnique, Renewal renewal) {
-        this(hash, hash, origin, isUnique, renewal);
+        this(hash, hash, origin, isUnique, renewal, false);
     }
 
     public long getTimestamp() {

@@ -290,6 +290,9 @@ final class Request extends BoundedExecution {
                 getStamper().recordResponse(response instanceof Unprepared);
             }
             getSession().getResponder().respond(frame.streamId(), response, warnings);
+            if (stamper != null) {
+                getSession().getResponder().runAfterFlush(stamper::recordFlush);
+            }
             if (holdsWorkingMemory()) {
                 getSession().getResponder().runAfterResponses(this::releaseWorkingBytes);
             }

@@ -49,10 +49,13 @@ final class RequestStamper {
         return new StampedRequest(environment, request, stamp, preparedId, isRetry);
     }
 
-    void recordResponse(boolean isUnprepared) {
+    void recordFlush() {
         if (pendingOrigin != null) {
             environment.responseTracker().removePendingWrite(pendingOrigin);
         }
+    }
+
+    void recordResponse(boolean isUnprepared) {
         Session session = request.getSession();
         if (isRetry) {
             session.getExpectedRetries().removeRetry(hash);

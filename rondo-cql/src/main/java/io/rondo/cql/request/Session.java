@@ -23,6 +23,9 @@ public final class Session {
 
         /** Runs {@code task} once the responses that this thread has passed are encoded. */
         void runAfterResponses(Runnable task);
+
+        /** Runs {@code task} once the responses that this thread has passed are flushed. */
+        void runAfterFlush(Runnable task);
     }
 
     /** The state in which a request arrives. The request may wait, and a later {@code USE} or {@code PREPARE} must not apply to it. */

@@ -251,6 +251,15 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
         loop.execute(task);
     }
 
+    @Override
+    public void runAfterFlush(Runnable task) {
+        if (EventLoop.findCurrent() == loop) {
+            loop.runAtClientFlush(task);
+        } else {
+            loop.execute(() -> loop.runAtClientFlush(task));
+        }
+    }
+
     void sendEvent(Event event) {
         loop.execute(() -> {
             if (channel.bytesBeforeWritable() > MAX_EVENT_BACKLOG_BYTES) {

@@ -18,6 +18,8 @@ import com.datastax.oss.protocol.internal.response.error.Unprepared;
 import com.datastax.oss.protocol.internal.response.error.WriteTimeout;
 import com.datastax.oss.protocol.internal.response.result.Prepared;
 import com.datastax.oss.protocol.internal.response.result.Rows;
+import io.rondo.protocol.api.WriteOrigin;
+import io.rondo.protocol.api.WriteOrigin.ResponseStatus;
 import io.rondo.testing.KnownBug;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -27,6 +29,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -42,6 +45,9 @@ class ResentWriteTest {
     private static final String SET_A = "UPDATE ks.t SET v = 'a' WHERE k = 1";
     private static final String INCREMENT = "UPDATE ks.counters SET c = c + 1 WHERE k = 1";
     private static final String SET_B = "UPDATE ks.t SET v = 'b' WHERE k = 1";
+
+    /** The simulated duration of a round of consensus, which far exceeds any delay of the test machine. */
+    private static final long ROUND_MICROS = 20_000_000;
 
     private static final String TRUNCATE = "TRUNCATE ks.t";
 
@@ -987,6 +993,125 @@ class ResentWriteTest {
 
         assertThat(send(stalled, SET_A, 10)).isInstanceOf(WriteTimeout.class);
         assertThat(readValues()).containsExactly("b");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {SET_A, "DELETE FROM ks.t WHERE k = 1"})
+    void repeatedBatchOfGocqlIsResentOnASlowNetwork(String statement) throws IOException {
+        startSlowNetworkAfterBatch(statement, ROUND_MICROS);
+
+        assertThat(stalled.call(createBatch(statement, 2 * ROUND_MICROS))).isInstanceOf(Unprepared.class);
+        assertThat(stalled.call(createBatch(statement, 5 * ROUND_MICROS))).isInstanceOf(Result.class);
+        assertThat(readValues()).doesNotContain("b");
+    }
+
+    @Test
+    void batchOfGocqlThatStallsBetweenItsRoundsIsNotResent() throws IOException {
+        startSlowNetworkAfterBatch(SET_A, 10 * ROUND_MICROS);
+
+        assertThat(stalled.call(createBatch(SET_A, 2 * ROUND_MICROS))).isInstanceOf(ReadTimeout.class);
+    }
+
+    @Test
+    void speculativeBatchOfGocqlIsNotResentOnASlowNetwork() throws IOException {
+        startSlowNetworkAfterBatch(SET_A, ROUND_MICROS);
+        // Its first round commits together with the earlier batch.
+        cluster.monotonicOffsetMicros.set(0);
+
+        assertThat(stalled.call(createBatch(SET_A, 10))).isInstanceOf(ReadTimeout.class);
+    }
+
+    @Test
+    void batchOfGocqlWithASlowClockIsResentOnASlowNetwork() throws IOException {
+        startSlowNetworkAfterBatch(SET_A, ROUND_MICROS);
+
+        Message response = stalled.call(createBatch(SET_A, -ROUND_MICROS));
+
+        KnownBug.expectFailure("U49", () -> assertThat(response).isInstanceOf(Unprepared.class));
+    }
+
+    /** Runs {@code statement} with the timestamp 0, overwrites its row, and advances both clocks by two rounds. */
+    private void startSlowNetworkAfterBatch(String statement, long nextRoundMicros) throws IOException {
+        connectDriver(GOCQL);
+        long startMicros = cluster.clusterMicros.getAsLong();
+        cluster.clusterMicros = () -> startMicros + cluster.monotonicOffsetMicros.get();
+        assertThat(healthy.call(createBatch(statement, 0))).isInstanceOf(Result.class);
+        applyWrite(SET_B, 1);
+        cluster.monotonicOffsetMicros.set(2 * ROUND_MICROS);
+        AtomicLong roundMicros = new AtomicLong(nextRoundMicros);
+        cluster.resultInterceptor = delivery -> {
+            cluster.monotonicOffsetMicros.addAndGet(roundMicros.getAndSet(ROUND_MICROS));
+            delivery.run();
+        };
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {9, 10, 11})
+    void repeatedConditionIsNotReportedAsFailedWhileACopyThatWonSinceItsCheckIsUnanswered(long timestamp) throws Exception {
+        connectDriver(GOCQL);
+        String statement = SET_A + " IF v != 'a'";
+        assertThat(send(stalled, statement, 1)).isInstanceOf(Result.class);
+        applyWrite(SET_B, 2);
+        Runnable checkRequest = sendWithoutResult(healthy, statement, timestamp);
+        runWithoutResponse(statement);
+
+        checkRequest.run();
+
+        assertThat(healthy.receive().message).isInstanceOf(WriteTimeout.class);
+        assertThat(readValues()).containsExactly("a");
+    }
+
+    @Test
+    void repeatedConditionFailsOnceTheWriteThatWonSinceItsCheckIsAnswered() throws Exception {
+        connectDriver(JAVA);
+        String statement = SET_A + " IF v != 'a'";
+        assertThat(send(stalled, statement, 1)).isInstanceOf(Result.class);
+        applyWrite(SET_B, 2);
+        Runnable checkRequest = sendWithoutResult(healthy, statement, 11);
+        assertThat(send(stalled, statement, 10)).isInstanceOf(Result.class);
+
+        checkRequest.run();
+
+        assertThat(((Rows) healthy.receive().message).getData().element().getFirst().get()).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {9, 10, 11})
+    void conditionOfGocqlFailsAfterAnEqualOneHasWonOnlyIfTheDriverStillWaits(long timestamp) throws IOException {
+        connectDriver(GOCQL);
+        String statement = SET_A + " IF v != 'a'";
+        applyWrite(statement, 10);
+
+        assertThat(send(stalled, statement, timestamp)).isInstanceOf(Unprepared.class);
+        applyPreparedWrite(stalled, statement, 20);
+    }
+
+    @Test
+    void abandonedConditionOfJavaGetsNoResultThatCouldOvertakeTheWinningOne() throws IOException {
+        connectDriver(JAVA);
+        String statement = SET_A + " IF v != 'a'";
+        applyPreparedWrite(healthy, statement, 10);
+
+        Message response = stalled.call(new Execute(prepareStatement(stalled, statement), createOptions(11)));
+
+        KnownBug.expectFailure("W76", () -> assertThat(response).isNotInstanceOf(Rows.class));
+    }
+
+    @Test
+    void responseIsPendingUntilItIsFlushed() throws Exception {
+        connectDriver(JAVA);
+        Runnable delivery = sendWithoutResult(stalled, SET_A, 10);
+        WriteOrigin origin = cluster.lastWriteOrigin.get();
+        TestCluster.TestNode node = cluster.nodes.get(1);
+
+        CompletableFuture<ResponseStatus> status = node.loop.supply(() -> {
+            delivery.run();
+            return node.processor.getResponseTracker().getStatus(origin);
+        });
+
+        assertThat(status.get()).isEqualTo(ResponseStatus.PENDING);
+        assertThat(stalled.receive().message).isInstanceOf(Result.class);
+        assertThat(node.checkResponseSent(origin).get()).isTrue();
     }
 
     private void runWithoutResponse(String statement) throws Exception {

@@ -54,6 +54,7 @@ final class TestCluster implements AutoCloseable {
     final AtomicLong monotonicOffsetMicros = new AtomicLong();
 
     final AtomicBoolean timesOutNextResponseCheck = new AtomicBoolean();
+    final AtomicReference<WriteOrigin> lastWriteOrigin = new AtomicReference<>();
     final AtomicLong schedulerNanos = new AtomicLong();
 
     volatile LongSupplier clusterMicros = () -> System.currentTimeMillis() * 1000;
@@ -266,7 +267,9 @@ final class TestCluster implements AutoCloseable {
 
         @Override
         public WriteOrigin createWriteOrigin(long connectionId, long driverTimestamp) {
-            return new WriteOrigin(index, 1, connectionId, driverTimestamp);
+            WriteOrigin origin = new WriteOrigin(index, 1, connectionId, driverTimestamp);
+ lastWriteOrigin.set(origin);
+ return origin;
         }
 
         @Override
