@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param isApplied whether the write with the highest driver timestamp that ran was applied
  * @param burstLength counts writes that followed each other within {@link #BURST_GAP_MICROS}. Of a prepared statement, it counts
  *     only those of one batch and the refusals of higher timestamps since, until they show that it is sent concurrently.
- * @param retryNodeIds the coordinators through which a write with a higher timestamp was refused since the last run
+ * @param retryPermits one for each write with a higher timestamp that was refused since the last run
  */
 public record WriteReceipt(
         long commitMicros,
@@ -33,7 +33,14 @@ public record WriteReceipt(
         long rowDigest,
         boolean isApplied,
         int burstLength,
-        List<Integer> retryNodeIds) {
+        List<RetryPermit> retryPermits) {
+    /** A retry reaches the same coordinator, with no lower timestamp than that of the refused write. */
+    public record RetryPermit(int nodeId, long minTimestamp) {
+        boolean matchesStamp(WriteStamp stamp) {
+            return stamp.origin().nodeId() == nodeId && stamp.getTimestamp() >= minTimestamp;
+        }
+    }
+
     /** Longer than TCP retransmits. A node that was paused for 10 minutes refuses the requests in its sockets. */
     private static final long RETENTION_MICROS = TimeUnit.HOURS.toMicros(1);
 
@@ -81,8 +88,8 @@ public record WriteReceipt(
                 reader.readLong(),
                 reader.readBoolean(),
                 reader.readByte(),
-                Stream.generate(reader::readInt)
-                        .limit(reader.getRemaining() / Integer.BYTES)
+                Stream.generate(() -> new RetryPermit(reader.readInt(), reader.readLong()))
+                        .limit(reader.getRemaining() / (Integer.BYTES + Long.BYTES))
                         .toList());
     }
 
@@ -102,7 +109,7 @@ public record WriteReceipt(
                 .writeLong(rowDigest)
                 .writeBoolean(isApplied)
                 .writeByte(Math.min(burstLength, MAX_REFUSAL_COUNT));
-        retryNodeIds.forEach(writer::writeInt);
+        retryPermits.forEach(permit -> writer.writeInt(permit.nodeId()).writeLong(permit.minTimestamp()));
         return Writers.releaseToArray(writer);
     }
 
@@ -142,7 +149,7 @@ public record WriteReceipt(
                 rowDigest,
                 isApplied,
                 burstLength,
-                retryNodeIds);
+                retryPermits);
     }
 
     /** Whether the write with {@code stamp} may be a copy that the driver sent no later than one that has run. */
@@ -164,7 +171,7 @@ public record WriteReceipt(
         return stamp.renewal() != Renewal.RARE
                 && stamp.getTimestamp() > origin.timestamp()
                 && mayBeOfSameRequest(stamp)
-                && !retryNodeIds.contains(stamp.origin().nodeId());
+                && retryPermits.stream().noneMatch(permit -> permit.matchesStamp(stamp));
     }
 
     /** Whether the write with {@code stamp} and that of {@link #origin} may be copies of one request, in either order. */
@@ -199,23 +206,23 @@ public record WriteReceipt(
 
     /** Lets the retry of a write that was refused as possibly abandoned run. */
     private WriteReceipt permitRetry(WriteStamp stamp) {
-        List<Integer> nodeIds = Stream.concat(Stream.of(stamp.origin().nodeId()), retryNodeIds.stream())
+        List<RetryPermit> permits = Stream.concat(Stream.of(new RetryPermit(stamp.origin().nodeId(), stamp.getTimestamp())), retryPermits.stream())
                 .limit(MAX_REFUSAL_COUNT)
                 .toList();
-        return new WriteReceipt(commitMicros, origin, rowDigest, isApplied, burstLength + 1, nodeIds);
+        return new WriteReceipt(commitMicros, origin, rowDigest, isApplied, burstLength + 1, permits);
     }
 
     /** A retry on any connection is then compared with the refused write, and so is not refused for the same reason. */
     private WriteReceipt replaceOrigin(WriteStamp stamp, long timestampMicros) {
         return stamp.getTimestamp() > origin.timestamp()
-                ? new WriteReceipt(timestampMicros, stamp.origin(), rowDigest, isApplied, burstLength, retryNodeIds)
+                ? new WriteReceipt(timestampMicros, stamp.origin(), rowDigest, isApplied, burstLength, retryPermits)
                 : this;
     }
 
     private WriteReceipt recordSuperseded(WriteStamp stamp, long timestampMicros) {
         return stamp.renewal() == Renewal.ALWAYS_PREPARED && !isInSameBatch(timestampMicros)
                 ? this
-                : new WriteReceipt(commitMicros, origin, rowDigest, isApplied, burstLength + 1, retryNodeIds);
+                : new WriteReceipt(commitMicros, origin, rowDigest, isApplied, burstLength + 1, retryPermits);
     }
 
     private boolean isInSameBatch(long timestampMicros) {

@@ -1114,6 +1114,21 @@ class ResentWriteTest {
         assertThat(node.checkResponseSent(origin).get()).isTrue();
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {JAVA, GOCQL})
+    void abandonedExecutionIsNotTakenForTheRetryOfALaterRequest(String driverName) throws IOException {
+        connectDriver(driverName);
+        String statement = SET_A + " IF v != 'a'";
+        byte[] id = prepareStatement(stalled, statement);
+        applyPreparedWrite(healthy, statement, 10);
+        applyWrite(SET_B, 20);
+        assertThat(stalled.call(new Execute(id, createOptions(30)))).isInstanceOf(Unprepared.class);
+
+        stalled.call(new Execute(id, createOptions(11)));
+
+        assertThat(readValues()).containsExactly("b");
+    }
+
     private void runWithoutResponse(String statement) throws Exception {
         CountDownLatch commit = new CountDownLatch(1);
         cluster.resultInterceptor = _ -> commit.countDown();
