@@ -181,7 +181,8 @@ final class StampedWriteCommand implements Command {
     static ByteWriter writeStamp(ByteWriter writer, WriteStamp stamp) {
         return WriteReceipt.writeOrigin(writer.writeLong(stamp.hash()).writeLong(stamp.renewedHash()), stamp.origin())
                 .writeBoolean(stamp.isUnique())
-                .writeByte(stamp.renewal().ordinal()).writeBoolean(stamp.canAlwaysResend());
+                .writeByte(stamp.renewal().ordinal())
+                .writeBoolean(stamp.canAlwaysResend());
     }
 
     static WriteStamp readStamp(ByteReader reader) {
@@ -190,7 +191,8 @@ final class StampedWriteCommand implements Command {
                 reader.readLong(),
                 WriteReceipt.readOrigin(reader),
                 reader.readBoolean(),
-                RENEWALS[reader.readByte()], reader.readBoolean());
+                RENEWALS[reader.readByte()],
+                reader.readBoolean());
     }
 
     @Override

@@ -206,7 +206,9 @@ public record WriteReceipt(
 
     /** Lets the retry of a write that was refused as possibly abandoned run. */
     private WriteReceipt permitRetry(WriteStamp stamp) {
-        List<RetryPermit> permits = Stream.concat(Stream.of(new RetryPermit(stamp.origin().nodeId(), stamp.getTimestamp())), retryPermits.stream())
+        List<RetryPermit> permits = Stream.concat(
+                        Stream.of(new RetryPermit(stamp.origin().nodeId(), stamp.getTimestamp())),
+                        retryPermits.stream())
                 .limit(MAX_REFUSAL_COUNT)
                 .toList();
         return new WriteReceipt(commitMicros, origin, rowDigest, isApplied, burstLength + 1, permits);

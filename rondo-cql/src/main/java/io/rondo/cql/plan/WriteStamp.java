@@ -12,7 +12,8 @@ import io.rondo.protocol.api.WriteOrigin;
  * @param isUnique whether the driver gives no two requests the same timestamp
  * @param canAlwaysResend whether the driver resends the write after any number of {@code UNPREPARED}, and only if it still waits
  */
-public record WriteStamp(long hash, long renewedHash, WriteOrigin origin, boolean isUnique, Renewal renewal, boolean canAlwaysResend) {
+public record WriteStamp(
+        long hash, long renewedHash, WriteOrigin origin, boolean isUnique, Renewal renewal, boolean canAlwaysResend) {
     /** By how much the writes that one client sends concurrently normally overtake each other. */
     public static final long MAX_REORDERING_MICROS = 250_000;
 

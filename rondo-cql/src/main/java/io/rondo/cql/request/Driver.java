@@ -60,7 +60,13 @@ public record Driver(String name, String clientId, String clientAddress) {
         long renewedHash = message instanceof BatchMessage batch && batch.timestamp != timestamp
                 ? hashWrite(message, keyspace, renewal, batch.timestamp)
                 : hash;
-        return new WriteStamp(hash, renewedHash, origin, !clientId.isEmpty() || isPython(), renewal, message instanceof StatementMessage && renewal == Renewal.ALWAYS_PREPARED && !isJava());
+        return new WriteStamp(
+                hash,
+                renewedHash,
+                origin,
+                !clientId.isEmpty() || isPython(),
+                renewal,
+                message instanceof StatementMessage && renewal == Renewal.ALWAYS_PREPARED && !isJava());
     }
 
     private long hashWrite(Message message, @Nullable String keyspace, Renewal renewal, long timestamp) {

@@ -1047,7 +1047,8 @@ class ResentWriteTest {
 
     @ParameterizedTest
     @ValueSource(longs = {9, 10, 11})
-    void repeatedConditionIsNotReportedAsFailedWhileACopyThatWonSinceItsCheckIsUnanswered(long timestamp) throws Exception {
+    void repeatedConditionIsNotReportedAsFailedWhileACopyThatWonSinceItsCheckIsUnanswered(long timestamp)
+            throws Exception {
         connectDriver(GOCQL);
         String statement = SET_A + " IF v != 'a'";
         assertThat(send(stalled, statement, 1)).isInstanceOf(Result.class);
@@ -1072,7 +1073,12 @@ class ResentWriteTest {
 
         checkRequest.run();
 
-        assertThat(((Rows) healthy.receive().message).getData().element().getFirst().get()).isZero();
+        assertThat(((Rows) healthy.receive().message)
+                        .getData()
+                        .element()
+                        .getFirst()
+                        .get())
+                .isZero();
     }
 
     @ParameterizedTest

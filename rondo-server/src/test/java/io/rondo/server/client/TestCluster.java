@@ -268,8 +268,8 @@ final class TestCluster implements AutoCloseable {
         @Override
         public WriteOrigin createWriteOrigin(long connectionId, long driverTimestamp) {
             WriteOrigin origin = new WriteOrigin(index, 1, connectionId, driverTimestamp);
- lastWriteOrigin.set(origin);
- return origin;
+            lastWriteOrigin.set(origin);
+            return origin;
         }
 
         @Override
