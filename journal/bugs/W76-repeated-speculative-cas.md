@@ -12,7 +12,7 @@ The [receipts](W2-late-copy-of-a-write.md#copies-with-a-higher-timestamp) had fo
 | A client can process the responses of two connections in either order. | Such a statement of gocql first gets `UNPREPARED`, and fails only if it is resent. | `conditionOfGocqlFailsAfterAnEqualOneHasWonOnlyIfTheDriverStillWaits` |
 | The permit to retry named only a node. An abandoned copy of the previous request used it, and took the lock again. | It also holds the timestamp of the refused write. | `abandonedExecutionIsNotTakenForTheRetryOfALaterRequest` |
 
-Wrong results in the tester's script, with round trips of 2 and 30 ms: 5 of 8,653 after the first fix, whose first run had none, and 5 of 21,966 after the first three.
+Wrong results in the tester's script, with round trips of 2 and 30 ms: 5 of 8,653 after the first fix, whose first run had none, 5 of 21,966 after the first three, and 0 of 30,890 after all four.
 
 Holding the failed result until the check ends, without another round, was rejected. The receipt would either lack the failure, so that a copy could still apply, or hide the winner from a third copy.
 

@@ -7,8 +7,8 @@ import io.rondo.cql.plan.WriteStamp.Renewal;
 import io.rondo.cql.term.Term;
 import io.rondo.protocol.api.WriteOrigin;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,8 +19,6 @@ import org.jspecify.annotations.Nullable;
  */
 public record Driver(String name, String clientId, String clientAddress) {
     public static final Driver UNKNOWN = new Driver("", "", "");
-
-    private static final Pattern GOCQL_NAME = Pattern.compile("gocql", Pattern.CASE_INSENSITIVE);
 
     public boolean isJava() {
         return name.contains("Java ");
@@ -35,7 +33,7 @@ public record Driver(String name, String clientId, String clientAddress) {
     }
 
     boolean isGocql() {
-        return GOCQL_NAME.matcher(name).find();
+        return name.toLowerCase(Locale.ROOT).contains("gocql");
     }
 
     /**
