@@ -1,5 +1,6 @@
 package io.rondo.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -43,6 +44,12 @@ class RestoreAfterLossIT {
                 assertThatThrownBy(() -> session.execute(
                                 "SELECT status FROM system.transactions WHERE id = ?", "1:" + earlierRequestId))
                         .hasMessageContaining("outcome is unknown");
+                session.execute("CREATE TABLE game.players (id int PRIMARY KEY)");
+                assertThat(session.execute("SELECT id FROM system_schema.tables WHERE keyspace_name = 'game'")
+                                .one()
+                                .getUuid(0))
+                        .as("the hash of table ID 1, which the lost nodes may have assigned")
+                        .isNotEqualTo(UUID.nameUUIDFromBytes("game.players 1".getBytes(UTF_8)));
             }
             checkRecipient(
                     target.getAdminAddress(1), sourceId, target.getStatus(1).clusterId());

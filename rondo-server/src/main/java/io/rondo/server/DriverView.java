@@ -211,9 +211,7 @@ final class DriverView implements ClusterView {
 
     @Override
     public int countMetadataLosses() {
-        return (int) snapshot.state().topology().losses().stream()
-                .filter(loss -> loss.ranges().get(getRanges().getMetadataRange()))
-                .count();
+        return snapshot.state().topology().countMetadataLosses();
     }
 
     @Override

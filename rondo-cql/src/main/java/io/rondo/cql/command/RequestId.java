@@ -84,7 +84,7 @@ public record RequestId(byte[] uuid) {
         return startKey(token, KeySpace.REPORTED_STATUS, LENGTH).writeRaw(uuid).toArray();
     }
 
-    CqlException createRetentionError() {
+    public CqlException createRetentionError() {
         return invalid(
                 "Request ID " + this + " is older than the retention period of 24 hours, so its outcome is unknown");
     }

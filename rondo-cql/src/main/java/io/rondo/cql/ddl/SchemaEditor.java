@@ -27,8 +27,6 @@ import org.jspecify.annotations.Nullable;
 /** Computes the schema that results from applying a statement to a given one. */
 public final class SchemaEditor {
     private static final Pattern OBJECT_NAME = Pattern.compile("\\w{1,192}");
-    private static final int TABLE_ID_BLOCK_SIZE = 1 << 20;
-    private static final int TABLE_ID_GENERATION_COUNT = 16;
 
     private final Schema schema;
     private final SchemaScope scope;
@@ -93,14 +91,8 @@ public final class SchemaEditor {
         return warnings;
     }
 
-    /**
-     * Rows can outlive the lost schema version that assigned their table ID. Blocks of IDs therefore belong to the generations in turn,
-     * and each loss of the metadata range starts the next generation.
-     */
     private int selectTableId() {
-        int blockIndex = schema.nextTableId() / TABLE_ID_BLOCK_SIZE;
-        int skippedBlockCount = Math.floorMod(metadataLossCount - blockIndex, TABLE_ID_GENERATION_COUNT);
-        return Math.max(schema.nextTableId(), Math.multiplyExact(blockIndex + skippedBlockCount, TABLE_ID_BLOCK_SIZE));
+        return schema.withTableIdGeneration(metadataLossCount).nextTableId();
     }
 
     private Schema createKeyspace(CreateKeyspace statement) {

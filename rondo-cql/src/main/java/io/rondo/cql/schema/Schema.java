@@ -35,6 +35,9 @@ public record Schema(
     public static final Schema EMPTY =
             new Schema(Map.of(), 1, SchemaHistory.EMPTY, 0, InheritedHorizon.UNBOUNDED, false, 0);
 
+    private static final int TABLE_ID_BLOCK_SIZE = 1 << 20;
+    private static final int TABLE_ID_GENERATION_COUNT = 16;
+
     public Schema {
         keyspaces = Collections.unmodifiableMap(new TreeMap<>(keyspaces));
     }
@@ -72,6 +75,17 @@ public record Schema(
         return id -> id > 0 && id < nextTableId && !liveIds.contains(id);
     }
 
+    /**
+     * Skips to the table IDs that follow {@code metadataLossCount} losses of the metadata range. Rows can outlive the lost schema
+     * version that assigned their table ID, so blocks of IDs belong to these generations in turn.
+     */
+    public Schema withTableIdGeneration(int metadataLossCount) {
+        int blockIndex = nextTableId / TABLE_ID_BLOCK_SIZE;
+        int skippedBlockCount = Math.floorMod(metadataLossCount - blockIndex, TABLE_ID_GENERATION_COUNT);
+        int tableId = Math.max(nextTableId, Math.multiplyExact(blockIndex + skippedBlockCount, TABLE_ID_BLOCK_SIZE));
+        return new Schema(keyspaces, tableId, history, fenceVersion, inheritedHorizon, isRestoring, keyChangeMillis);
+    }
+
     /** Raises the fence to {@code version} unless every table of {@code previous} is unchanged in this schema. */
     public Schema withFenceAfter(Schema previous, long version) {
         Set<Table> tables = getTables().collect(Collectors.toSet());
@@ -91,7 +105,14 @@ public record Schema(
     /** This schema for a new cluster, whose register versions start again, so it has no fence. */
     public Schema toRestored(InheritedHorizon restoredHorizon, boolean lacksRows) {
         return new Schema(
-                keyspaces, nextTableId, history, EMPTY.fenceVersion, restoredHorizon, lacksRows, keyChangeMillis);
+                        keyspaces,
+                        nextTableId,
+                        history,
+                        EMPTY.fenceVersion,
+                        restoredHorizon,
+                        lacksRows,
+                        keyChangeMillis)
+                .withTableIdGeneration(0);
     }
 
     public Schema withFence(long version) {

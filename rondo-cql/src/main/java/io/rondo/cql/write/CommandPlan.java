@@ -16,6 +16,7 @@ import io.rondo.cql.schema.Schema;
 import io.rondo.cql.schema.SchemaCodec;
 import io.rondo.cql.term.VolatileValues;
 import io.rondo.cql.type.ColumnSpec;
+import io.rondo.protocol.host.Clock;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
@@ -82,7 +83,8 @@ public abstract sealed class CommandPlan implements Plan permits WritePlan, Tran
     }
 
     /**
-     * Answers {@code execution} from the stored outcome of its request ID, or else runs {@code onAbsent}. The request is never applied.
+     * Answers {@code execution} from the stored outcome of its request ID, or else runs {@code onAbsent}, unless the ID is past
+     * its retention. The request is never applied.
      *
      * @param triedKeys those of the earlier lookups for {@code execution}, to which this one is added
      * @param legacyRefusal gives the error of the request once it has needed {@link LegacyValidation}, and otherwise null
@@ -104,7 +106,16 @@ public abstract sealed class CommandPlan implements Plan permits WritePlan, Tran
         CqlException bindError = findBindError(execution);
         ResultCallback callback = new ResultCallback(
                 execution, CqlException::ofWriteFailure, result -> formatFirstAnswer(execution, result));
-        new OutcomeLookup(requestId, callback, onAbsent)
+        Clock clock = execution.getClock();
+        // The request's current token cannot tell that the sweep has deleted its outcome from this one.
+        Runnable checkedOnAbsent = () -> {
+            if (requestId.isPastRetention(Math.min(clock.getClusterMicros(), clock.getCalendarMicros()))) {
+                execution.fail(requestId.createRetentionError());
+            } else {
+                onAbsent.run();
+            }
+        };
+        new OutcomeLookup(requestId, callback, checkedOnAbsent)
                 .submit(
                         execution,
                         key.token(),

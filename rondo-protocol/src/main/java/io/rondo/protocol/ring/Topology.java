@@ -28,6 +28,12 @@ public record Topology(int epoch, Ranges ranges, List<Placement> placements, Lis
         return null;
     }
 
+    public int countMetadataLosses() {
+        return (int) losses.stream()
+                .filter(loss -> loss.ranges().get(ranges.getMetadataRange()))
+                .count();
+    }
+
     public boolean isLost(int nodeId) {
         return losses.stream().anyMatch(loss -> loss.nodeIds().contains(nodeId));
     }

@@ -113,7 +113,8 @@ public final class BackupService {
             return schemaBytes;
         }
         SchemaCodec codec = new SchemaCodec();
-        Schema decoded = codec.decode(schemaBytes);
+        Schema decoded =
+                codec.decode(schemaBytes).withTableIdGeneration(state.topology().countMetadataLosses());
         return codec.encode(decoded.toRestored(decoded.inheritedHorizon().withLosses(losses), decoded.isRestoring()));
     }
 }
