@@ -13,6 +13,7 @@ import com.datastax.oss.driver.api.core.cql.SimpleStatement;
 import com.datastax.oss.driver.api.core.servererrors.InvalidQueryException;
 import com.datastax.oss.driver.api.core.uuid.Uuids;
 import io.rondo.server.format.Json;
+import io.rondo.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -153,6 +154,8 @@ class RequestRetentionIT {
                             + " IF NOT EXISTS USING REQUEST_ID " + Uuids.timeBased()))
                     .toList();
             List<String> answers = new ArrayList<>();
+            String refusedInsert = "INSERT INTO game.events (k, b) VALUES (5, counter_as_blob((25))) USING REQUEST_ID "
+                    + Uuids.timeBased();
             try (CqlSession session = cluster.connect(1)) {
                 createWallets(session);
                 session.execute("CREATE TABLE game.days (day date PRIMARY KEY)");
@@ -161,6 +164,7 @@ class RequestRetentionIT {
                 session.execute("INSERT INTO game.events (k, b) VALUES (0, 0x01)");
                 requests.forEach(request -> answers.add(formatAnswer(session, request)));
                 session.execute("DELETE FROM game.events WHERE k = 0");
+                session.execute(refusedInsert);
             }
             cluster.run("kill --all");
             cluster.run("start");
@@ -170,6 +174,10 @@ class RequestRetentionIT {
                 assertThatThrownBy(() -> session.execute(insert + createId(0))).hasMessageContaining("Cannot parse");
                 assertThat(requests.stream().map(request -> formatAnswer(session, request)))
                         .containsExactlyElementsOf(answers);
+                KnownBug.expectFailure(
+                        "W71",
+                        () -> assertThatCode(() -> session.execute(refusedInsert))
+                                .doesNotThrowAnyException());
             }
         }
     }
@@ -205,6 +213,11 @@ class RequestRetentionIT {
                 assertThat(requests.stream().map(request -> formatAnswer(session, request)))
                         .containsExactlyElementsOf(answers);
                 assertThat(session.execute("SELECT * FROM game.numbers").all()).hasSize(5);
+                KnownBug.expectFailure(
+                        "W78",
+                        () -> assertThat(session.execute("SELECT * FROM game.numbers WHERE n = -(25) AND d = 1")
+                                        .all())
+                                .hasSize(1));
             }
         }
     }
