@@ -22,6 +22,7 @@ import io.rondo.cql.priority.Costs;
 import io.rondo.cql.row.Partition;
 import io.rondo.cql.term.Bindings;
 import io.rondo.cql.term.Term;
+import io.rondo.cql.term.VolatileValues;
 import io.rondo.cql.where.WhereClause;
 import java.util.Arrays;
 import java.util.List;
@@ -151,22 +152,20 @@ final class Submitter {
             long knownNanos,
             ResultCallback callback) {
         execution.expectCost(knownNanos);
-        if (requestId == null) {
-            WriteCommand command = createCommand(execution, tokens, null, program, callback);
-            StampedFrame frame = (canOverwrite || execution.resendsAnyWrite()) && execution.supportsRelease06()
-                    ? execution.stampFrame()
-                    : null;
-            if (frame == null) {
-                InputSizeCheck.submit(execution, command, callback);
-            } else {
-                new StampedSubmission(
-                                execution,
-                                command,
-                                new Volatility(hasVolatileValue, hasVolatilePartitionKey),
-                                frame,
-                                callback)
-                        .start();
-            }
+        // Each copy of a request generates another ID, so a receipt replaces it.
+        boolean isIdGenerated = requestId != null && !statements.isEmpty() && isRequestIdGenerated(execution);
+        boolean needsReceipt = isIdGenerated || (requestId == null && (canOverwrite || execution.resendsAnyWrite()));
+        StampedFrame frame = needsReceipt && execution.supportsRelease06() ? execution.stampFrame() : null;
+        if (frame != null) {
+            new StampedSubmission(
+                            execution,
+                            createCommand(execution, tokens, null, program, callback),
+                            new Volatility(hasVolatileValue || isIdGenerated, hasVolatilePartitionKey),
+                            frame,
+                            callback)
+                    .start();
+        } else if (requestId == null) {
+            InputSizeCheck.submit(execution, createCommand(execution, tokens, null, program, callback), callback);
         } else {
             GuardedSubmission.submit(
                     execution,
@@ -174,6 +173,17 @@ final class Submitter {
                     guard -> createCommand(execution, tokens, guard, program, callback),
                     callback);
         }
+    }
+
+    /** Whether the ID is the result of {@code now()} or {@code uuid()}. One that is derived from the date is equal in each copy. */
+    private boolean isRequestIdGenerated(Execution execution) {
+        if (requestIds.size() != 1 || requestIds.getFirst().term().markerIndex() != Term.NO_MARKER) {
+            return false;
+        }
+        OffsetTerm source = requestIds.getFirst();
+        VolatileValues generated = new VolatileValues(List.of());
+        byte[] id = source.term().evaluate(new Bindings(execution, source.markerOffset(), null, generated));
+        return generated.getValues().stream().anyMatch(value -> Arrays.equals(value, id));
     }
 
     private WriteCommand createCommand(

@@ -617,6 +617,26 @@ class ResentWriteTest {
         assertThat(readCounter()).isEqualTo(1);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"counter", "bigint"})
+    void updateWithAGeneratedRequestIdThatPythonResendsAppliesOnce(String type) throws Exception {
+        connectDriver(PYTHON);
+        healthy.query("CREATE TABLE ks.counters (k int PRIMARY KEY, c " + type + ")");
+        if (type.equals("bigint")) {
+            applyWrite("INSERT INTO ks.counters (k, c) VALUES (1, 0)", 5);
+        }
+        String update = "UPDATE ks.counters USING REQUEST_ID now() SET c = c + 1 WHERE k = 1";
+        assertThat(send(stalled, update, 10)).isInstanceOf(Result.class);
+        closeStalledConnection();
+
+        Message response = send(healthy, update, 10);
+
+        assertThat(readCounter()).isEqualTo(1);
+        assertThat(response).isInstanceOf(WriteTimeout.class);
+        applyWrite(update, 11);
+        assertThat(readCounter()).isEqualTo(2);
+    }
+
     @Test
     void counterUpdateThatPythonResendsAfterADrainAppliesOnce() throws Exception {
         createCounter();

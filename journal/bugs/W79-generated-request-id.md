@@ -1,0 +1,11 @@
+# W79: a resent write with `USING REQUEST_ID now()` applied twice
+
+- **Found by** a tester (a model).
+- **Symptom.** After the kill of a node, rows that the Python driver incremented had more increments than calls.
+- **Cause.** Each coordinator generated its own ID, and a write with an ID stored no [receipt](W2-late-copy-of-a-write.md).
+- **Fix.** If the ID is the result of `now()` or `uuid()`, the write stores a receipt instead of an outcome, which no client could ask for. It counts as not repeatable,
+  so a copy gets `WriteTimeout`.
+- **Rejected on paper.** An ID that is derived from the driver's timestamp would acknowledge one of two processes' equal updates in one microsecond without applying it.
+- **Test.** `ResentWriteTest.updateWithAGeneratedRequestIdThatPythonResendsAppliesOnce`.
+- **What remains.** The gaps of [any receipt](W2-late-copy-of-a-write.md#what-remains), and [of a counter's](W64-resent-counter-update.md).
+- **Cost.** Of two Python processes that send the same statement in one microsecond, one can get `WriteTimeout`.
