@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -112,18 +113,37 @@ public final class AccessControl {
                 .thenApply(change -> new RoleEditor(change.before(), actor, scope).getResult(statement));
     }
 
-    /** Revokes all grants in a resource that was just created or dropped, and gives its {@code creator} all on it. */
-    public CompletableFuture<?> resetGrants(Resource resource, @Nullable Identity creator) {
-        String owner = creator == null || creator.isSuperuser() ? null : creator.getName();
+    /**
+     * Revokes all grants in {@code resource} unless it exists. {@code existenceCheck} reads the cluster's schema after the roles
+     * were read, so no delay lets this revoke a grant on a later resource of that name.
+     */
+    public CompletableFuture<?> revokeOrphanedGrants(
+            Resource resource, Supplier<CompletableFuture<Boolean>> existenceCheck) {
+        AtomicBoolean exists = new AtomicBoolean();
+        return roles.updateSnapshot(
+                current -> exists.get()
+                        ? current.value()
+                        : Roles.of(current.value().stream()
+                                .map(role -> role.editGrants(
+                                        grants -> grants.removeIf(grant -> resource.contains(grant.resource()))))),
+                (_, effect) -> effect == StoredValue.Effect.CHANGE
+                        ? existenceCheck.get().thenAccept(exists::set).thenApply(_ -> !exists.get())
+                        : CompletableFuture.completedFuture(true));
+    }
+
+    /** Gives {@code creator} all permissions on {@code resource}, unless it is a superuser. */
+    public CompletableFuture<?> grantToCreator(Resource resource, Identity creator) {
+        if (creator.isSuperuser()) {
+            return CompletableFuture.completedFuture(true);
+        }
+        List<Grant> added = Stream.of(Permission.values())
+                .filter(permission -> RoleEditor.isApplicable(permission, resource))
+                .map(permission -> new Grant(permission, resource))
+                .toList();
         return roles.update(current -> Roles.of(current.stream()
-                .map(role -> role.editGrants(grants -> {
-                    grants.removeIf(grant -> resource.contains(grant.resource()));
-                    if (role.name().equals(owner)) {
-                        Stream.of(Permission.values())
-                                .filter(permission -> RoleEditor.isApplicable(permission, resource))
-                                .forEach(permission -> grants.add(new Grant(permission, resource)));
-                    }
-                }))));
+                .map(role -> role.name().equals(creator.getName())
+                        ? role.editGrants(grants -> grants.addAll(added))
+                        : role)));
     }
 
     private CompletableFuture<@Nullable PasswordHash> hashIfPermitted(

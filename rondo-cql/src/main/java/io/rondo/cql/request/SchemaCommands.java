@@ -7,15 +7,15 @@ import com.datastax.oss.protocol.internal.response.result.SchemaChange;
 import io.rondo.cql.CqlException;
 import io.rondo.cql.StoredValue;
 import io.rondo.cql.auth.AccessControl;
-import io.rondo.cql.auth.Identity;
 import io.rondo.cql.ddl.SchemaDiff;
 import io.rondo.cql.ddl.SchemaEditor;
 import io.rondo.cql.plan.Result;
 import io.rondo.cql.priority.Costs;
+import io.rondo.cql.schema.Keyspace;
 import io.rondo.cql.schema.Schema;
 import io.rondo.cql.schema.SchemaScope;
 import io.rondo.cql.syntax.QualifiedName;
-import io.rondo.cql.syntax.RoleStatement;
+import io.rondo.cql.syntax.RoleStatement.Resource;
 import io.rondo.cql.syntax.SchemaStatement;
 import io.rondo.cql.syntax.Statement;
 import io.rondo.cql.system.SystemSchema;
@@ -44,7 +44,7 @@ final class SchemaCommands {
         checkUserKeyspace(statement.getTarget(), keyspace);
         startChange(request);
         List<String> warnings = new ArrayList<>();
-        var update = updateSchema(request.createMetadataGuard(), current -> {
+        var update = updateSchema(createGuard(request, statement, keyspace), current -> {
             SchemaEditor editor = createEditor(request, current, keyspace);
             editor.setSupportsRelease06(environment.cluster().supportsRelease06());
             Schema changed = editor.apply(statement);
@@ -152,9 +152,40 @@ final class SchemaCommands {
                 || event.target.equals(SchemaChangeTarget.TYPE)) {
             return CompletableFuture.completedFuture(true);
         }
-        Identity creator =
-                event.changeType.equals(SchemaChangeType.CREATED) ? session.getIdentity(accessControl) : null;
-        return accessControl.resetGrants(new RoleStatement.Resource(event.keyspace, event.object), creator);
+        Resource resource = new Resource(event.keyspace, event.object);
+        return event.changeType.equals(SchemaChangeType.CREATED)
+                ? accessControl.grantToCreator(resource, session.getIdentity(accessControl))
+                : revokeOrphanedGrants(accessControl, resource);
+    }
+
+    /** A new keyspace or table must not inherit the grants that an interrupted {@code DROP} has left on its name. */
+    private StoredValue.Guard createGuard(Request request, SchemaStatement statement, @Nullable String keyspace) {
+        StoredValue.Guard guard = request.createMetadataGuard();
+        AccessControl accessControl = environment.accessControl();
+        boolean createsTable = statement instanceof SchemaStatement.CreateTable;
+        if (accessControl == null || !(createsTable || statement instanceof SchemaStatement.CreateKeyspace)) {
+            return guard;
+        }
+        QualifiedName target = statement.getTarget();
+        Resource resource = new Resource(
+                new SchemaScope(Schema.EMPTY, keyspace).getKeyspaceName(target), createsTable ? target.name() : null);
+        return (version, effect) -> {
+            CompletableFuture<Boolean> verdict = guard.checkAttempt(version, effect);
+            return effect == StoredValue.Effect.CHANGE
+                    ? verdict.thenCombine(
+                            revokeOrphanedGrants(accessControl, resource), (isPermitted, _) -> isPermitted)
+                    : verdict;
+        };
+    }
+
+    private CompletableFuture<?> revokeOrphanedGrants(AccessControl accessControl, Resource resource) {
+        return accessControl.revokeOrphanedGrants(
+                resource,
+                () -> environment.schema().refresh().thenApply(schema -> {
+                    Keyspace keyspace = schema.value().keyspaces().get(resource.keyspace());
+                    return keyspace != null
+                            && (resource.table() == null || keyspace.tables().containsKey(resource.table()));
+                }));
     }
 
     /** Also waits for the fence of an earlier statement, because this one may reuse the name that it dropped. */

@@ -27,6 +27,9 @@ import io.rondo.testing.KnownBug;
 import java.io.IOException;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -99,13 +102,14 @@ class AccessControlTest {
     }
 
     @Test
-    void creatorHasItsGrantsAfterRepeatingAnInterruptedCreation() throws IOException {
+    void creatorHasItsGrantsAfterRepeatingAnInterruptedCreation() throws Exception {
         String create = "CREATE TABLE IF NOT EXISTS ks.interrupted (k int PRIMARY KEY)";
         run(admin, "GRANT CREATE ON KEYSPACE ks TO app");
         MemoryRegister roles = cluster.nodes.getFirst().rolesRegister;
+        Callable<Message> resumption = pauseAfterSchemaWrite(user, create);
         roles.isAvailable = false;
         try {
-            user.query(create);
+            resumption.call();
         } finally {
             roles.isAvailable = true;
         }
@@ -115,6 +119,43 @@ class AccessControlTest {
 
         run(admin, "DROP TABLE ks.interrupted");
         KnownBug.expectFailure("U47", () -> assertThat(response).isInstanceOf(Rows.class));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void pausedSchemaChangeRevokesOnlyEarlierGrants(boolean isDropPaused) throws Exception {
+        String create = "CREATE TABLE IF NOT EXISTS ks.paused (k int PRIMARY KEY)";
+        String drop = "DROP TABLE ks.paused";
+        if (isDropPaused) {
+            run(admin, create, "GRANT MODIFY ON ks.paused TO app");
+        }
+        try (RawClient other = RawClient.start(cluster.nodes.getLast().address)) {
+            logIn(other, "admin", "pässword");
+            Callable<Message> resumption = pauseAfterSchemaWrite(admin, isDropPaused ? drop : create);
+            run(other, create, "GRANT SELECT ON ks.paused TO app");
+
+            assertThat(resumption.call().opcode).isEqualTo(Opcode.RESULT);
+
+            run(user, "SELECT * FROM ks.paused WHERE k = 1");
+            assertError(user.query("INSERT INTO ks.paused (k) VALUES (1)"), ErrorCode.UNAUTHORIZED, "MODIFY");
+        } finally {
+            run(admin, drop);
+        }
+    }
+
+    /** Sends {@code statement} through the first node. The result resumes it, and returns its response. */
+    private static Callable<Message> pauseAfterSchemaWrite(RawClient client, String statement) throws Exception {
+        MemoryRegister schema = cluster.nodes.getFirst().schemaRegister;
+        CompletableFuture<Runnable> delivery = new CompletableFuture<>();
+        schema.writeResultInterceptor = delivery::complete;
+        FutureTask<Message> response = new FutureTask<>(() -> client.query(statement));
+        Thread.startVirtualThread(response);
+        Runnable deliverResult = delivery.get();
+        schema.writeResultInterceptor = Runnable::run;
+        return () -> {
+            deliverResult.run();
+            return response.get();
+        };
     }
 
     @Test

@@ -21,6 +21,9 @@ final class MemoryRegister implements Register {
     /** Whether {@link #refresh} reaches a majority. */
     volatile boolean isAvailable = true;
 
+    /** Receives the delivery of each result of {@link #compareAndSet}. */
+    volatile Consumer<Runnable> writeResultInterceptor = Runnable::run;
+
     /** @param prerequisites the registers that a node stores before this one whenever it fetches it */
     MemoryRegister(AtomicReference<Value> shared, MemoryRegister... prerequisites) {
         this.shared = shared;
@@ -62,6 +65,6 @@ final class MemoryRegister implements Register {
         boolean isWritten = current.version() == expectedVersion
                 && shared.compareAndSet(current, new Value(expectedVersion + 1, bytes));
         catchUp();
-        callback.onSuccess(isWritten);
+        writeResultInterceptor.accept(() -> callback.onSuccess(isWritten));
     }
 }
