@@ -52,3 +52,4 @@ These are the changes from `84bc89f7` to `65c5c06f`.
 | Two Python updates of a counter in one microsecond need a third in between to both apply. | Read | **Weaker**, as the cost of [W64](bugs/W64-resent-counter-update.md). |
 | `LossRulesTest` checks one range. | Read | Justified: the others now continue empty. |
 | `StatementAllocationTest` allows 1,850, 3,900 and 7,200 bytes, not 1,550, 3,800 and 7,000. | The point `SELECT` took 1,539 to 1,628 bytes, depending on the JIT compiler, and failed 4 of 5 runs alone. | **Weaker**, and justified: the budgets now hold in the interpreter, which takes 1,730, 3,734 and 6,924. |
+| U47's test makes the roles unreachable after the schema is written, not before the statement. | Read | Justified: the earlier fault now refuses the `CREATE`. The assertion is the same. |

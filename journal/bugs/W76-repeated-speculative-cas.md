@@ -25,4 +25,4 @@ The Java driver, and gocql for a batch, can still process the failure before the
 ## Cost
 
 A CAS that fails after an equal one of the same client has won, on another connection and within a minute, can take one more check and round. With gocql it also takes a `PREPARE` and a resend.
-With 2, 4 and 32 goroutines on one lock, there was no error. The command and the receipt, which are new in 0.6.0, have changed their formats.
+With 2, 4 and 32 goroutines on one lock, there was no error. A tester (a model) saw half the rate with 3 to 5. The command and the receipt, which are new in 0.6.0, have changed their formats.

@@ -8,4 +8,6 @@
 - **Rejected on paper.** An ID that is derived from the driver's timestamp would acknowledge one of two processes' equal updates in one microsecond without applying it.
 - **Test.** `ResentWriteTest.updateWithAGeneratedRequestIdThatPythonResendsAppliesOnce`.
 - **What remains.** The gaps of [any receipt](W2-late-copy-of-a-write.md#what-remains), and [of a counter's](W64-resent-counter-update.md).
-- **Cost.** Of two Python processes that send the same statement in one microsecond, one can get `WriteTimeout`.
+  A second tester (a model) got 199 increments from 100 speculative calls of gocql that were marked as idempotent. An ID such as `minTimeuuid(currentTimestamp())` also applied twice
+  (`updateWithARequestIdFromTheTimeThatPythonResendsAppliesOnce`, expected to fail).
+- **Cost.** Of two Python processes that send the same statement in one microsecond, one can get `WriteTimeout`: 99 of 48,000 calls from four processes on one row. Repeated writes of Java and gocql take up to three times as long.

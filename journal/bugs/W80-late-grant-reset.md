@@ -6,5 +6,5 @@
 - **Fix.** Grants are revoked only if a read of the schema, between the read of the roles and their CAS, shows that the resource is absent. A `CREATE` does that before
   its schema change, so a new table never has the grants that an interrupted `DROP` left. Afterwards it only adds those of its creator.
 - **Test.** `AccessControlTest.pausedSchemaChangeRevokesOnlyEarlierGrants`.
-- **What remains.** The creator's grants are [a second write](U47-creator-without-grants.md). If it is delayed, it can follow a `REVOKE`, or another role's new table of that name. This is from reading, and has no test.
+- **What remains.** The creator's grants are [a second write](U47-creator-without-grants.md). If it is delayed, it can follow a `REVOKE`, or [another role's new table of that name](G8-late-grants-of-a-creator.md).
 - **Cost.** A `CREATE` fails if the roles are unreachable. The `DROP` of a resource with grants takes one more round.

@@ -1,12 +1,14 @@
 package io.rondo.cql.command;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.datastax.oss.protocol.internal.ProtocolConstants.ErrorCode;
 import io.rondo.cql.plan.WriteStamp;
 import io.rondo.cql.plan.WriteStamp.Renewal;
 import io.rondo.cql.testing.TestSession;
 import io.rondo.protocol.api.WriteOrigin;
+import io.rondo.testing.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -93,6 +95,18 @@ final class StampedWriteTest {
         session.run(insert);
 
         assertThat(session.run("SELECT score FROM t")).containsExactly("100");
+    }
+
+    @Test
+    void copySucceedsAfterAColumnThatItDoesNotNameIsDropped() {
+        TestSession session = new TestSession("CREATE TABLE t (k int PRIMARY KEY, score int, name text)");
+        String insert = "INSERT INTO t (k, score) VALUES (1, 100)";
+        runFirstCopy(session, insert);
+        session.define("ALTER TABLE t DROP name");
+        session.setWriteStamp(createStamp(2));
+
+        KnownBug.expectFailure(
+                "U53", () -> assertThatCode(() -> session.run(insert)).doesNotThrowAnyException());
     }
 
     private static void runFirstCopy(TestSession session, String statement) {

@@ -143,6 +143,24 @@ class AccessControlTest {
         }
     }
 
+    @Test
+    void pausedCreationGrantsNothingOnALaterTableOfItsName() throws Exception {
+        String create = "CREATE TABLE ks.recreated (k int PRIMARY KEY)";
+        String drop = "DROP TABLE ks.recreated";
+        run(admin, "GRANT CREATE ON KEYSPACE ks TO app");
+        try (RawClient other = RawClient.start(cluster.nodes.getLast().address)) {
+            logIn(other, "admin", "pässword");
+            Callable<Message> resumption = pauseAfterSchemaWrite(user, create);
+            run(other, drop, create);
+            resumption.call();
+        }
+
+        Message response = user.query("SELECT * FROM ks.recreated WHERE k = 1");
+        run(admin, drop);
+
+        KnownBug.expectFailure("G8", () -> assertThat(response).isNotInstanceOf(Rows.class));
+    }
+
     /** Sends {@code statement} through the first node. The result resumes it, and returns its response. */
     private static Callable<Message> pauseAfterSchemaWrite(RawClient client, String statement) throws Exception {
         MemoryRegister schema = cluster.nodes.getFirst().schemaRegister;

@@ -638,6 +638,21 @@ class ResentWriteTest {
     }
 
     @Test
+    void updateWithARequestIdFromTheTimeThatPythonResendsAppliesOnce() throws Exception {
+        createCounter();
+        String update = "UPDATE ks.counters USING REQUEST_ID minTimeuuid(currentTimestamp()) SET c = c + 1 WHERE k = 1";
+        assertThat(send(stalled, update, 10)).isInstanceOf(Result.class);
+        closeStalledConnection();
+        long resendMicros = cluster.clusterMicros.getAsLong() + 1_000_000;
+        cluster.clusterMicros = () -> resendMicros;
+
+        send(healthy, update, 10);
+
+        long count = readCounter();
+        KnownBug.expectFailure("W79", () -> assertThat(count).isEqualTo(1));
+    }
+
+    @Test
     void counterUpdateThatPythonResendsAfterADrainAppliesOnce() throws Exception {
         createCounter();
         assertThat(send(stalled, INCREMENT, 10)).isInstanceOf(Result.class);
