@@ -47,9 +47,20 @@ export class RondoClient {
     return types.TimeUuid.fromDate(new Date(performance.now() + this.#clockOffsetMillis));
   }
 
-  /** @param {Statement} statement */
-  read(statement) {
-    return this.#executeWithRetries(statement, undefined);
+  /**
+   * Returns the rows of all pages. Each page is a separate request, with its own hedges and retries.
+   *
+   * @param {Statement} statement
+   */
+  async read(statement) {
+    let page = await this.#executeWithRetries(statement, {});
+    const { rows } = page;
+    while (page.pageState) {
+      page = await this.#executeWithRetries(statement, { pageState: page.pageState });
+      rows.push(...page.rows);
+      Object.assign(page, { rows, rowLength: rows.length });
+    }
+    return page;
   }
 
   /**
@@ -62,7 +73,7 @@ export class RondoClient {
   async write(statement, requestId, statusQuery) {
     let result;
     try {
-      result = await this.#executeWithRetries(statement, { 'request-id': requestId.getBuffer() });
+      result = await this.#executeWithRetries(statement, { customPayload: { 'request-id': requestId.getBuffer() } });
     } catch (writeError) {
       if (String(writeError).includes(REQUEST_ID_REUSE)) {
         throw writeError; // The status would be that of the other statement.
@@ -93,10 +104,10 @@ export class RondoClient {
 
   /**
    * @param {Statement} statement
-   * @param {Record<string, Buffer> | undefined} customPayload
+   * @param {cassandra.QueryOptions} extraOptions
    */
-  async #executeWithRetries({ query, params }, customPayload) {
-    const options = { prepare: true, isIdempotent: true, readTimeout: ATTEMPT_TIMEOUT_MILLIS, customPayload };
+  async #executeWithRetries({ query, params }, extraOptions) {
+    const options = { prepare: true, isIdempotent: true, readTimeout: ATTEMPT_TIMEOUT_MILLIS, ...extraOptions };
     const deadline = performance.now() + this.#timeoutMillis;
     for (;;) {
       try {

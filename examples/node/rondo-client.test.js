@@ -61,6 +61,21 @@ test('a transaction reports whether its condition was true', async () => {
   }
 });
 
+test('a read returns the rows of all pages', async () => {
+  const slots = Array.from({ length: 12_000 }, (_, slot) => slot);
+  await driver.execute('CREATE TABLE nodejs.items (player int, slot int, count int, PRIMARY KEY (player, slot))');
+  for (let start = 0; start < slots.length; start += 500) {
+    const update = 'UPDATE nodejs.items SET count = 1 WHERE player = 1 AND slot IN ?';
+    await driver.execute(update, [slots.slice(start, start + 500)], { prepare: true });
+  }
+
+  const result = await client.read({ query: 'SELECT slot FROM nodejs.items WHERE player = 1', params: [] });
+
+  assert.equal(result.rowLength, slots.length);
+  assert.deepEqual(result.rows.map((row) => row.slot), slots);
+  assert.deepEqual(await Array.fromAsync(result, (row) => row.slot), slots);
+});
+
 test('a reused request ID is an error', async () => {
   const id = await createDrop(5);
   const requestId = client.generateRequestId();

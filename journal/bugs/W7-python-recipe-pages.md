@@ -8,5 +8,6 @@
   pair one attempt's rows with another's paging state.
 - **Regression.** A tester (a model) saw the first version send one request up to 27 times to a node in its slow start: for a request with `host`, the driver's
   "next host" is the same one. The recipe now turns the driver's retries off. A retry policy on the statement itself still overrides that.
-- **Tests.** `test_read_hedges_every_page` and `test_refused_request_is_not_resent_to_the_same_node` in `examples/python/test_rondo_client.py`.
+- **Node.js.** That recipe's `read` had only the first page in `rows`, 5,000 of 12,000, and iteration fetched the others without its retries. It now requests each page too.
+- **Tests.** `a read returns the rows of all pages` in `examples/node`; `test_read_hedges_every_page` and `test_refused_request_is_not_resent_to_the_same_node` in `examples/python/test_rondo_client.py`.
 - **Cost.** `read` fetches all pages before it returns, as `rondo-client` does.
