@@ -38,6 +38,15 @@ final class Submitter {
     /** A term of a request that is planned as several statements, each with markers from 0. */
     record OffsetTerm(Term term, int markerOffset) {}
 
+    private enum IdSource {
+        /** The ID is absent or equal in each copy, or the request writes nothing. */
+        CLIENT,
+        /** The result of {@code now()} or {@code uuid()}, which no client knows. */
+        GENERATED,
+        /** Computed from such a call or the time. It can differ between copies, and be equal for separate requests. */
+        DERIVED
+    }
+
     private final List<WriteStatement> statements;
     private final IntUnaryOperator markerOffsets;
     private final List<WhereClause> readClauses;
@@ -81,6 +90,10 @@ final class Submitter {
         if (requestId != null && hasVolatilePartitionKey) {
             throw invalid(
                     "A request with an ID cannot generate its partition key, because a retry would reach another partition");
+        }
+        if (findIdSource(execution) == IdSource.DERIVED) {
+            throw invalid("REQUEST_ID cannot be computed from now(), uuid() or the current time, because a resend would have"
+                    + " another ID; bind a time-based UUID instead");
         }
         WriteProgram program = execution.isUpgradeComplete() ? boundProgram : restrictToRelease04(boundProgram);
         long knownNanos = Costs.estimateWrite(tokens.length, program.countRows(), countBytes(execution.getValues()));
@@ -153,7 +166,7 @@ final class Submitter {
             ResultCallback callback) {
         execution.expectCost(knownNanos);
         // Each copy of a request generates another ID, so a receipt replaces it.
-        boolean isIdGenerated = requestId != null && !statements.isEmpty() && isRequestIdGenerated(execution);
+        boolean isIdGenerated = findIdSource(execution) == IdSource.GENERATED;
         boolean needsReceipt = isIdGenerated || (requestId == null && (canOverwrite || execution.resendsAnyWrite()));
         StampedFrame frame = needsReceipt && execution.supportsRelease06() ? execution.stampFrame() : null;
         if (frame != null) {
@@ -175,15 +188,21 @@ final class Submitter {
         }
     }
 
-    /** Whether the ID is the result of {@code now()} or {@code uuid()}. One that is derived from the date is equal in each copy. */
-    private boolean isRequestIdGenerated(Execution execution) {
-        if (requestIds.size() != 1 || requestIds.getFirst().term().markerIndex() != Term.NO_MARKER) {
-            return false;
+    private IdSource findIdSource(Execution execution) {
+        for (int index = 0; index < requestIds.size() && !statements.isEmpty(); index++) {
+            OffsetTerm source = requestIds.get(index);
+            if (source.term().markerIndex() != Term.NO_MARKER) {
+                continue;
+            }
+            VolatileValues generated = new VolatileValues(List.of());
+            byte[] id = source.term().evaluate(new Bindings(execution, source.markerOffset(), null, generated));
+            if (!generated.getValues().isEmpty()) {
+                return generated.getValues().stream().anyMatch(value -> Arrays.equals(value, id))
+                        ? IdSource.GENERATED
+                        : IdSource.DERIVED;
+            }
         }
-        OffsetTerm source = requestIds.getFirst();
-        VolatileValues generated = new VolatileValues(List.of());
-        byte[] id = source.term().evaluate(new Bindings(execution, source.markerOffset(), null, generated));
-        return generated.getValues().stream().anyMatch(value -> Arrays.equals(value, id));
+        return IdSource.CLIENT;
     }
 
     private WriteCommand createCommand(

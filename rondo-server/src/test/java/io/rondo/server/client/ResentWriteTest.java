@@ -637,19 +637,21 @@ class ResentWriteTest {
         assertThat(readCounter()).isEqualTo(2);
     }
 
-    @Test
-    void updateWithARequestIdFromTheTimeThatPythonResendsAppliesOnce() throws Exception {
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "UPDATE ks.counters USING REQUEST_ID minTimeuuid(currentTimestamp()) SET c = c + 1 WHERE k = 1",
+                "UPDATE ks.counters USING REQUEST_ID maxTimeuuid(toDate(now())) SET c = c + 1 WHERE k = 1",
+                "BEGIN COUNTER BATCH USING REQUEST_ID minTimeuuid(currentTimestamp() - 1s)"
+                        + " UPDATE ks.counters SET c = c + 1 WHERE k = 1 APPLY BATCH",
+                "BEGIN COUNTER BATCH UPDATE ks.counters USING REQUEST_ID minTimeuuid(currentDate()) SET c = c + 1 WHERE k = 1;"
+                        + " UPDATE ks.counters USING REQUEST_ID minTimeuuid(currentDate()) SET c = c + 1 WHERE k = 2 APPLY BATCH"
+            })
+    void updateWithARequestIdFromTheTimeIsRefused(String update) throws Exception {
         createCounter();
-        String update = "UPDATE ks.counters USING REQUEST_ID minTimeuuid(currentTimestamp()) SET c = c + 1 WHERE k = 1";
-        assertThat(send(stalled, update, 10)).isInstanceOf(Result.class);
-        closeStalledConnection();
-        long resendMicros = cluster.clusterMicros.getAsLong() + 1_000_000;
-        cluster.clusterMicros = () -> resendMicros;
 
-        send(healthy, update, 10);
-
-        long count = readCounter();
-        KnownBug.expectFailure("W79", () -> assertThat(count).isEqualTo(1));
+        assertThat(send(healthy, update, 10)).asString().contains("REQUEST_ID cannot be computed");
+        assertThat(((Rows) healthy.query("SELECT * FROM ks.counters")).getData()).isEmpty();
     }
 
     @Test
