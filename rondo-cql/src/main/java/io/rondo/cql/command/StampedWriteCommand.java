@@ -375,30 +375,17 @@ final class StampedWriteCommand implements Command {
     private long digestRows(Workspace workspace) {
         Digest digest = new Digest();
         for (Span span : write.getReads()) {
-            if (span.end() == null) {
-                digest.addBytes(workspace.get(span.start()));
+            // Absent rows are omitted, because a static column that is added or dropped can change which are read.
+            byte[] row = span.end() == null ? workspace.get(span.start()) : null;
+            if (row != null) {
+                digest.addBytes(span.start()).addBytes(row);
             }
         }
-        addBinding(digest);
-        return digest.toLong();
-    }
-
-    /** A schema change modifies no stored row, but can bind a copy to other column IDs, TTLs or fields. */
-    private void addBinding(Digest digest) {
         // For a counter update, a digest that differs permits the write.
-        if (updatesCounter()) {
-            return;
+        if (!updatesCounter()) {
+            new BindingDigest(write.getProgram(), volatility, workspace, digest).addMutations();
         }
-        if (!volatility.hasGeneratedValue()) {
-            digest.addBytes(write.encode());
-            return;
-        }
-        for (Mutation mutation : write.getProgram().mutations()) {
-            if (mutation instanceof Mutation.Update update) {
-                digest.addLong(update.ttlSeconds());
-                update.operations().forEach(operation -> digest.addLong(operation.columnId()));
-            }
-        }
+        return digest.toLong();
     }
 
     private Stream<Span> streamDeletedSpans() {

@@ -92,8 +92,9 @@ final class Submitter {
                     "A request with an ID cannot generate its partition key, because a retry would reach another partition");
         }
         if (findIdSource(execution) == IdSource.DERIVED) {
-            throw invalid("REQUEST_ID cannot be computed from now(), uuid() or the current time, because a resend would have"
-                    + " another ID; bind a time-based UUID instead");
+            throw invalid(
+                    "REQUEST_ID cannot be computed from now(), uuid() or the current time, because a resend would have"
+                            + " another ID; bind a time-based UUID instead");
         }
         WriteProgram program = execution.isUpgradeComplete() ? boundProgram : restrictToRelease04(boundProgram);
         long knownNanos = Costs.estimateWrite(tokens.length, program.countRows(), countBytes(execution.getValues()));

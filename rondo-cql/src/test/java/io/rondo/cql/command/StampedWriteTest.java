@@ -1,16 +1,15 @@
 package io.rondo.cql.command;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.datastax.oss.protocol.internal.ProtocolConstants.ErrorCode;
 import io.rondo.cql.plan.WriteStamp;
 import io.rondo.cql.plan.WriteStamp.Renewal;
 import io.rondo.cql.testing.TestSession;
 import io.rondo.protocol.api.WriteOrigin;
-import io.rondo.testing.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class StampedWriteTest {
@@ -97,16 +96,42 @@ final class StampedWriteTest {
         assertThat(session.run("SELECT score FROM t")).containsExactly("100");
     }
 
-    @Test
-    void copySucceedsAfterAColumnThatItDoesNotNameIsDropped() {
-        TestSession session = new TestSession("CREATE TABLE t (k int PRIMARY KEY, score int, name text)");
-        String insert = "INSERT INTO t (k, score) VALUES (1, 100)";
-        runFirstCopy(session, insert);
-        session.define("ALTER TABLE t DROP name");
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            INSERT INTO t (k, c, score) VALUES (1, 1, 100)                                | ALTER TABLE t DROP name
+            INSERT INTO t JSON '{"k": 1, "c": 1, "score": 100}'                           | ALTER TABLE t DROP name
+            INSERT INTO t JSON '{"k": 1, "c": 1, "score": 100}'                           | ALTER TABLE t ADD added int
+            INSERT INTO t JSON '{"k": 1, "c": 1, "score": 100}'                           | ALTER TABLE t ADD added int STATIC
+            INSERT INTO t (k, c, score, p) VALUES (1, 1, 100, {x: 1})                     | ALTER TYPE point ADD y int
+            UPDATE t SET score = 100, m = {{x: 1}: [{x: 2}]} WHERE k = 1 AND c = 1        | ALTER TYPE point ADD y int
+            UPDATE t SET score = 100, m[{x: 1}] = [{x: 2}] WHERE k = 1 AND c = 1          | ALTER TYPE point ADD y int
+            UPDATE t SET score = 100, m = m - {{x: 1}, {x: 2}} WHERE k = 1 AND c = 1      | ALTER TYPE point ADD y int
+            """)
+    void copySucceedsAfterAChangeOfColumnsOrFieldsThatItDoesNotName(String write, String change) {
+        TestSession session = new TestSession(
+                "CREATE TYPE point (x int)",
+                "CREATE TABLE t (k int, c int, score int, name text, p frozen<point>,"
+                        + " m map<frozen<point>, frozen<list<point>>>, PRIMARY KEY (k, c))");
+        runFirstCopy(session, write);
+        session.define(change);
         session.setWriteStamp(createStamp(2));
 
-        KnownBug.expectFailure(
-                "U53", () -> assertThatCode(() -> session.run(insert)).doesNotThrowAnyException());
+        session.run(write);
+
+        assertThat(session.run("SELECT score FROM t")).containsExactly("100");
+    }
+
+    @Test
+    void lateCopyOfInsertJsonDeletesNoValueOfAnAddedColumn() {
+        TestSession session = new TestSession("CREATE TABLE t (k int, c int, PRIMARY KEY (k, c))");
+        String insert = "INSERT INTO t JSON '{\"k\": 1, \"c\": 1}'";
+        runFirstCopy(session, insert);
+        session.define("ALTER TABLE t ADD added int STATIC");
+        session.setWriteStamp(new WriteStamp(2, new WriteOrigin(1, 1, 1, 11), false, Renewal.RARE));
+        session.run("UPDATE t SET added = 5 WHERE k = 1");
+
+        assertCopyRefused(session, insert);
+        assertThat(session.run("SELECT added FROM t")).containsExactly("5");
     }
 
     private static void runFirstCopy(TestSession session, String statement) {

@@ -651,7 +651,8 @@ class ResentWriteTest {
         createCounter();
 
         assertThat(send(healthy, update, 10)).asString().contains("REQUEST_ID cannot be computed");
-        assertThat(((Rows) healthy.query("SELECT * FROM ks.counters")).getData()).isEmpty();
+        assertThat(((Rows) healthy.query("SELECT * FROM ks.counters")).getData())
+                .isEmpty();
     }
 
     @Test
