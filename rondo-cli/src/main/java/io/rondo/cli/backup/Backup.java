@@ -36,7 +36,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * One backup. It copies each range's rows from one replica, and from then on that replica's outcomes. When it has all rows,
+ * One backup. It copies each range's rows from one replica, and from then on its outcomes. When it has all rows,
  * a {@link PointRound} chooses a point above every timestamp so far, and copies the remaining outcomes below that point. If a replica fails,
  * a new attempt copies its ranges again, and chooses a new point.
  */
@@ -283,12 +283,12 @@ public final class Backup {
         if (sources.isEmpty()) {
             lastFailure = "range " + range + " has no live replica";
         }
+        sources.forEach(source -> leaseHolders.add(source.getAdminAddress()));
         for (ClusterStatus.Member source : sources) {
-            leaseHolders.add(source.getAdminAddress());
             RangeCopy copy = new RangeCopy(chunks, source, directory, range);
             copies.put(range, copy);
             try {
-                copy.copyRows();
+                copy.copyRows(sources);
                 return;
             } catch (ChunkSource.ReplicaException e) {
                 discardCopy(range, copy, e);

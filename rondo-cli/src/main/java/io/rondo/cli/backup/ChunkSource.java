@@ -14,9 +14,16 @@ import java.util.concurrent.ConcurrentHashMap;
 /** Fetches the chunks of one backup from replicas. Thread-safe. */
 final class ChunkSource {
     /** A failure of a replica, as opposed to one of the local disk, which no further attempt would repair. */
-    static final class ReplicaException extends IOException {
+    static class ReplicaException extends IOException {
         ReplicaException(int range, String reason) {
             super("range " + range + ": " + reason);
+        }
+    }
+
+    /** The replica has answered, but cannot serve the range from the cursor. */
+    static final class MissingHistoryException extends ReplicaException {
+        MissingHistoryException(int range, Address replica) {
+            super(range, replica + " lags, has restarted, or no longer has the range's history");
         }
     }
 
@@ -50,7 +57,7 @@ final class ChunkSource {
             throw recordFailure(address, range, e);
         }
         if (chunk.status() == BackupChunk.Status.UNAVAILABLE) {
-            throw new ReplicaException(range, address + " lags, has restarted, or no longer has the range's history");
+            throw new MissingHistoryException(range, address);
         }
         return chunk;
     }

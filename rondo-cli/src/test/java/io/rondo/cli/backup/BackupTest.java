@@ -1,5 +1,6 @@
 package io.rondo.cli.backup;
 
+import org.jspecify.annotations.Nullable;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatIOException;
@@ -23,7 +24,6 @@ import io.rondo.server.backup.BackupMetadata;
 import io.rondo.server.backup.HoldRequest;
 import io.rondo.server.backup.HoldResponse;
 import io.rondo.server.format.Json;
-import io.rondo.testing.KnownBug;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.Writer;
@@ -60,6 +60,7 @@ class BackupTest {
     private volatile BiPredicate<Integer, BackupRequest> isLagging = (_, _) -> false;
     private volatile int rangeCount = RANGE_COUNT;
     private volatile int firstRowBytes;
+    private volatile byte @Nullable [] portableCursor;
     private volatile boolean isRestoring;
     private volatile List<Integer> plannedReplicas = REPLICAS;
     private volatile List<Integer> legacyNodeIds = List.of();
@@ -125,6 +126,7 @@ class BackupTest {
         AtomicBoolean hasNewCopy = new AtomicBoolean();
         AtomicInteger laggingRange = new AtomicInteger();
         rangeCount = 8;
+        portableCursor = new byte[] {1};
         isLagging = (_, request) -> {
             boolean losesHistory = request.range() == laggingRange.get()
                     && request.pointMicros() == clusterMicros
@@ -134,8 +136,7 @@ class BackupTest {
             return losesHistory;
         };
 
-        KnownBug.expectFailure(
-                "U51", () -> assertThatCode(() -> writeBackup(directory)).doesNotThrowAnyException());
+        assertThatCode(() -> writeBackup(directory)).doesNotThrowAnyException();
     }
 
     @Test
@@ -270,14 +271,14 @@ class BackupTest {
 
     private BackupChunk createChunk(int nodeId, BackupRequest request) {
         if (isLagging.test(nodeId, request)) {
-            return new BackupChunk(BackupChunk.Status.UNAVAILABLE, new byte[0], new byte[0], 0);
+            return new BackupChunk(BackupChunk.Status.UNAVAILABLE, new byte[0], new byte[0], 0, null);
         }
         if (request.pointMicros() != BackupRequest.NO_POINT) {
             BackupChunk.Status status =
                     nodeId == partitionedNodeId ? BackupChunk.Status.PENDING : BackupChunk.Status.LAST;
-            return new BackupChunk(status, new byte[0], new byte[0], 1);
+            return new BackupChunk(status, new byte[0], new byte[0], 1, portableCursor);
         }
         Write row = new Write.Put(new byte[] {(byte) nodeId}, new byte[request.range() == 0 ? firstRowBytes : 0]);
-        return new BackupChunk(BackupChunk.Status.LAST, WriteBlocks.encode(List.of(row)), new byte[0], 1);
+        return new BackupChunk(BackupChunk.Status.LAST, WriteBlocks.encode(List.of(row)), new byte[0], 1, portableCursor);
     }
 }

@@ -27,7 +27,7 @@ import java.util.function.Consumer;
  *
  * <p>The backup copies the outcomes all along, and each request moves the pin up to its cursor. So the history that a
  * backup retains does not grow with its duration. Pins belong to a lease, which is only in memory. The limit on the
- * journal's history overrides them.
+ * journal's history overrides them. A replica that the watermark passes loses its history, so the backup pins that of the others too.
  */
 public final class BackupSource {
     public static final long LEASE_MICROS = 60_000_000;
@@ -38,7 +38,7 @@ public final class BackupSource {
     private static final int MAX_LEASES = 8;
     private static final int MAX_OUTCOMES_PER_CHUNK = 4096;
 
-    private record Pin(RangeState range, long micros) {
+    private record Pin(RangeState range, int lossEpoch, long micros) {
         boolean isValid() {
             return range.isCurrent() && range.getHistory().getFloorMicros() <= micros;
         }
@@ -82,21 +82,27 @@ public final class BackupSource {
     /** {@code request} names a data range of this engine. */
     public void readChunk(BackupRequest request, Consumer<BackupChunk> callback) {
         boolean isRowRequest = request.pointMicros() == BackupRequest.NO_POINT;
-        if (isRowRequest && request.cursor().length == 0) {
-            pinHistory(request.backupId(), request.range());
+        boolean isPinRequest = request.pointMicros() == BackupRequest.PIN_ONLY;
+        if ((isRowRequest || isPinRequest) && request.cursor().length == 0) {
+            pinHistory(request.backupId(), request.range(), isPinRequest);
         }
         Lease lease = leasesByBackupId.get(request.backupId());
         Pin pin = lease == null ? null : lease.pinsByRange.get(request.range());
-        if (lease == null || pin == null || !pin.isValid() || !isCursorValid(request, pin)) {
+        if (lease == null || pin == null || pin.lossEpoch() != ring.getLossEpoch(request.range()) || !isCursorValid(request)) {
             callback.accept(BackupChunk.UNAVAILABLE);
         } else if (isRowRequest) {
-            readRows(pin.range(), request.cursor(), callback);
+            readRows(pin, request.cursor(), callback);
         } else {
             OutcomeCursor cursor = request.cursor().length == 0
                     ? new OutcomeCursor(pin.micros(), 0)
                     : OutcomeCursor.decode(request.cursor());
-            setPin(lease, pin.range(), cursor.startMicros());
-            readOutcomes(pin.range(), cursor, request.pointMicros(), callback);
+            Pin movedPin = new Pin(pin.range(), pin.lossEpoch(), cursor.startMicros());
+            setPin(lease, movedPin);
+            if (isPinRequest) {
+                callback.accept(createChunk(pin.range(), BackupChunk.Status.LAST, List.of(), cursor));
+            } else {
+                readOutcomes(movedPin, cursor, request.pointMicros(), callback);
+            }
         }
     }
 
@@ -116,21 +122,22 @@ public final class BackupSource {
         }
     }
 
-    private void pinHistory(long backupId, int rangeIndex) {
+    private void pinHistory(long backupId, int rangeIndex, boolean pinsWholeHistory) {
         RangeState range = state.findRange(rangeIndex);
         boolean hasCapacity = leasesByBackupId.size() < MAX_LEASES || leasesByBackupId.containsKey(backupId);
-        if (range != null && range.isCurrent() && hasCapacity) {
+        if (range != null && (pinsWholeHistory || range.isCurrent()) && hasCapacity) {
             Lease lease = leasesByBackupId.computeIfAbsent(backupId, _ -> new Lease());
             if (!lease.expiry.isScheduled()) {
                 scheduleExpiry(backupId, lease);
             }
-            setPin(lease, range, range.getComplete().getLowestMicros());
+            long micros = pinsWholeHistory ? 0 : range.getComplete().getLowestMicros();
+            setPin(lease, new Pin(range, ring.getLossEpoch(rangeIndex), micros));
         }
     }
 
-    private void setPin(Lease lease, RangeState range, long micros) {
-        lease.pinsByRange.put(range.getIndex(), new Pin(range, micros));
-        updatePinnedMicros(range);
+    private void setPin(Lease lease, Pin pin) {
+        lease.pinsByRange.put(pin.range().getIndex(), pin);
+        updatePinnedMicros(pin.range());
     }
 
     private void scheduleExpiry(long backupId, Lease lease) {
@@ -160,7 +167,7 @@ public final class BackupSource {
     }
 
     /** The cursor of rows is the next key. */
-    private boolean isCursorValid(BackupRequest request, Pin pin) {
+    private boolean isCursorValid(BackupRequest request) {
         byte[] cursor = request.cursor();
         if (cursor.length == 0) {
             return true;
@@ -171,11 +178,15 @@ public final class BackupSource {
                     && ring.getRange(Keys.getToken(cursor)) == request.range();
         }
         return cursor.length == OutcomeCursor.LENGTH
-                && OutcomeCursor.decode(cursor).startMicros() >= pin.micros()
                 && OutcomeCursor.decode(cursor).skipCount() >= 0;
     }
 
-    private void readRows(RangeState range, byte[] cursor, Consumer<BackupChunk> callback) {
+    private void readRows(Pin pin, byte[] cursor, Consumer<BackupChunk> callback) {
+        if (!pin.isValid()) {
+            callback.accept(BackupChunk.UNAVAILABLE);
+            return;
+        }
+        RangeState range = pin.range();
         Ranges ranges = ring.getRanges();
         Span span = new Span(
                 cursor.length == 0 ? Keys.getTokenStart(ranges.getFirstToken(range.getIndex())) : cursor,
@@ -198,14 +209,19 @@ public final class BackupSource {
                                     range,
                                     BackupChunk.Status.MORE,
                                     rows,
-                                    Keys.getSuccessor(rows.getLast().key()))
-                            : createChunk(range, BackupChunk.Status.LAST, rows, new byte[0]));
+                                    Keys.getSuccessor(rows.getLast().key()), pin.micros())
+                            : createChunk(range, BackupChunk.Status.LAST, rows, new byte[0], pin.micros()));
         });
     }
 
     /** Reads only below the watermark, where the history has every outcome, and each one's index is final. */
     private void readOutcomes(
-            RangeState range, OutcomeCursor cursor, long pointMicros, Consumer<BackupChunk> callback) {
+            Pin pin, OutcomeCursor cursor, long pointMicros, Consumer<BackupChunk> callback) {
+        if (!pin.isValid()) {
+            callback.accept(BackupChunk.UNAVAILABLE);
+            return;
+        }
+        RangeState range = pin.range();
         long watermarkMicros = range.getWatermark().getLowestMicros();
         boolean isPointPassed = watermarkMicros >= pointMicros;
         if (!isPointPassed && pointMicros != BackupRequest.FUTURE_POINT) {
@@ -223,16 +239,21 @@ public final class BackupSource {
                     .toList();
             if (nextIndex < outcomeCount) {
                 OutcomeCursor next = new OutcomeCursor(cursor.startMicros(), nextIndex);
-                callback.accept(createChunk(range, BackupChunk.Status.MORE, writes, next.encode()));
+                callback.accept(createChunk(range, BackupChunk.Status.MORE, writes, next));
             } else {
                 BackupChunk.Status status = isPointPassed ? BackupChunk.Status.LAST : BackupChunk.Status.PENDING;
-                callback.accept(createChunk(range, status, writes, new OutcomeCursor(endMicros, 0).encode()));
+                callback.accept(createChunk(range, status, writes, new OutcomeCursor(endMicros, 0)));
             }
         });
     }
 
-    private BackupChunk createChunk(RangeState range, BackupChunk.Status status, List<Write> writes, byte[] cursor) {
+    private BackupChunk createChunk(RangeState range, BackupChunk.Status status, List<Write> writes, OutcomeCursor cursor) {
+        return createChunk(range, status, writes, cursor.encode(), cursor.startMicros());
+    }
+
+    /** The portable cursor skips no outcome, because replicas may order those of one microsecond differently. A repeated prefix has no effect. */
+    private BackupChunk createChunk(RangeState range, BackupChunk.Status status, List<Write> writes, byte[] cursor, long outcomeStartMicros) {
         return new BackupChunk(
-                status, writes.isEmpty() ? new byte[0] : WriteBlocks.encode(writes), cursor, getBoundMicros(range));
+                status, writes.isEmpty() ? new byte[0] : WriteBlocks.encode(writes), cursor, getBoundMicros(range), new OutcomeCursor(outcomeStartMicros, 0).encode());
     }
 }

@@ -1,5 +1,7 @@
 package io.rondo.simulator.scenario;
 
+import static io.rondo.simulator.scenario.Packets.involving;
+import static java.util.Objects.requireNonNullElse;
 import static io.rondo.simulator.scenario.Scenario.MILLISECOND;
 import static io.rondo.simulator.scenario.Scenario.SECOND;
 import static io.rondo.simulator.scenario.Scenario.TOKEN_A;
@@ -53,6 +55,30 @@ class BackupScenarioTest {
                 .isEqualTo(expected.rows.keySet().toArray());
         assertThat(backup.rows.values().toArray())
                 .isEqualTo(expected.rows.values().toArray());
+    }
+
+    @Test
+    void outcomesContinueAtAPinnedReplicaAfterTheirSourceHasLagged() {
+        appendRows();
+        fetchChunk(2, new BackupRequest(1, 0, BackupRequest.PIN_ONLY, new byte[0]));
+        Copy backup = new Copy(1);
+        var _ = scenario.block(involving(1));
+        scenario.awaitSuccess(scenario.append(2, TOKEN_A));
+        scenario.runFor(10 * SECOND);
+        scenario.healNetwork();
+        scenario.runFor(10 * SECOND);
+        assertThat(fetchChunk(1, new BackupRequest(1, 0, BackupRequest.FUTURE_POINT, backup.portableCursor)).status())
+                .isEqualTo(BackupChunk.Status.UNAVAILABLE);
+        fetchChunk(3, new BackupRequest(1, 0, BackupRequest.PIN_ONLY, new byte[0]));
+        assertThat(fetchChunk(3, new BackupRequest(1, 0, BackupRequest.FUTURE_POINT, backup.portableCursor)).status())
+                .as("status at a replica that was pinned after it had trimmed its history")
+                .isEqualTo(BackupChunk.Status.UNAVAILABLE);
+
+        backup.nodeId = 2;
+        backup.cursor = backup.portableCursor;
+
+        assertThat(backup.copyChunks(BackupRequest.FUTURE_POINT)).isEqualTo(BackupChunk.Status.PENDING);
+        assertThat(backup.rows.values().toArray()).isEqualTo(new Copy(2).rows.values().toArray());
     }
 
     @Test
@@ -162,12 +188,20 @@ class BackupScenarioTest {
         scenario.runFor(SECOND);
     }
 
+    private BackupChunk fetchChunk(int nodeId, BackupRequest request) {
+        List<BackupChunk> answers = new ArrayList<>();
+        scenario.getLoop(nodeId).execute(engine -> engine.getBackupSource().readChunk(request, answers::add));
+        scenario.runUntil(() -> !answers.isEmpty());
+        return answers.getFirst();
+    }
+
     /** Starts with the range's rows, and applies the outcomes that it copies to them. */
     private final class Copy {
         final NavigableMap<byte[], byte[]> rows = new TreeMap<>(Keys.ORDER);
         final long backupId;
-        final int nodeId;
         final int range;
+        int nodeId;
+        byte[] portableCursor = new byte[0];
         byte[] cursor = new byte[0];
         long boundMicros;
 
@@ -185,12 +219,8 @@ class BackupScenarioTest {
         BackupChunk.Status copyChunks(long pointMicros) {
             BackupChunk chunk;
             do {
-                BackupRequest request = new BackupRequest(backupId, range, pointMicros, cursor);
-                List<BackupChunk> answers = new ArrayList<>();
-                scenario.getLoop(nodeId)
-                        .execute(engine -> engine.getBackupSource().readChunk(request, answers::add));
-                scenario.runUntil(() -> !answers.isEmpty());
-                chunk = answers.getFirst();
+                chunk = fetchChunk(nodeId, new BackupRequest(backupId, range, pointMicros, cursor));
+                portableCursor = requireNonNullElse(chunk.portableCursor(), portableCursor);
                 if (chunk.writes().length > 0) {
                     WriteBlocks.decode(chunk.writes()).forEach(write -> write.applyTo(rows));
                 }
