@@ -127,8 +127,8 @@ final class Components {
         FlowControl flowControl = new FlowControl(self, scheduler, peers);
         outbox = new Outbox(host, self, settings, ring, scheduler, peers, dispatcher::dispatch);
         healthReports = new HealthReports(self, settings, ring, scheduler, peers, failureDetector, outbox);
-        diskSpaceGuard =
-                new DiskSpaceGuard(self, settings, scheduler, failureDetector, healthReports, outbox, rowStore);
+        diskSpaceGuard = new DiskSpaceGuard(
+                self, settings, scheduler, failureDetector, healthReports, outbox, rowStore, journal);
         relay = new DecisionRelay(self, ring, healthReports, outbox, observer);
         Retransmitter retransmitter = new Retransmitter(settings, scheduler, flowControl, outbox, observer);
         StreamingBudget streamingBudget = host.streamingBudget();
@@ -236,7 +236,9 @@ final class Components {
                 state,
                 handshake,
                 waits,
-                watermarks);
+                watermarks,
+                diskSpaceGuard,
+                this::getBarriers);
         rowRepair = new RowRepair(
                 self,
                 diskSpaceGuard,
@@ -350,5 +352,9 @@ final class Components {
         } else {
             executor.execute(commit);
         }
+    }
+
+    private BarrierRounds getBarriers() {
+        return barriers;
     }
 }

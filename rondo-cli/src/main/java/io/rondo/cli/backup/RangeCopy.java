@@ -1,10 +1,7 @@
 package io.rondo.cli.backup;
 
-import static java.util.Objects.requireNonNullElse;
-import java.util.Arrays;
-import java.util.ArrayList;
-import java.util.List;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.rondo.protocol.backup.BackupChunk;
 import io.rondo.protocol.backup.BackupRequest;
@@ -12,6 +9,9 @@ import io.rondo.server.admin.ClusterStatus.Member;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -107,7 +107,9 @@ final class RangeCopy {
 
     private boolean tryPinHistory(Member standby) {
         try {
-            return source.fetchChunk(standby, range, BackupRequest.PIN_ONLY, standbyCursor).portableCursor() != null;
+            return source.fetchChunk(standby, range, BackupRequest.PIN_ONLY, standbyCursor)
+                            .portableCursor()
+                    != null;
         } catch (ChunkSource.ReplicaException e) {
             return false;
         }

@@ -1,6 +1,5 @@
 package io.rondo.cli.backup;
 
-import org.jspecify.annotations.Nullable;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatIOException;
@@ -40,6 +39,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -279,6 +279,7 @@ class BackupTest {
             return new BackupChunk(status, new byte[0], new byte[0], 1, portableCursor);
         }
         Write row = new Write.Put(new byte[] {(byte) nodeId}, new byte[request.range() == 0 ? firstRowBytes : 0]);
-        return new BackupChunk(BackupChunk.Status.LAST, WriteBlocks.encode(List.of(row)), new byte[0], 1, portableCursor);
+        return new BackupChunk(
+                BackupChunk.Status.LAST, WriteBlocks.encode(List.of(row)), new byte[0], 1, portableCursor);
     }
 }

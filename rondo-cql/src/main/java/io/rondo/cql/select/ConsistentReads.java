@@ -10,6 +10,7 @@ import io.rondo.cql.row.StoredRow;
 import io.rondo.protocol.api.BoundedQuery;
 import io.rondo.protocol.api.Callback;
 import io.rondo.protocol.api.Database;
+import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.api.ReadResult;
 import io.rondo.protocol.bytes.ByteReader;
 import io.rondo.protocol.row.Keys;
@@ -26,7 +27,7 @@ import java.util.TreeMap;
  *
  * <p>An unlogged read cannot judge a cell that expires between its committed and observed times: another reader may
  * already have seen it expire, and a later write may still see it live. A command settles that, because it raises the
- * committed time of the token.
+ * committed time of the token. If the disks are too full for a command, a barrier does.
  */
 final class ConsistentReads {
     /** A static row and one further span need no common limit. */
@@ -107,9 +108,34 @@ final class ConsistentReads {
                 .map(span -> PartitionSpans.limit(
                         span, span.isReversed(), span.rowLimit(), Math.min(span.byteLimit(), Limits.MAX_REQUEST_BYTES)))
                 .toList();
-        database.submit(
-                new ReadCommand(limited),
-                Callbacks.map(callback, result -> ReadCommand.readResult(new ByteReader(result))));
+        database.submit(new ReadCommand(limited), new Callback<>() {
+            @Override
+            public void onSuccess(byte[] result) {
+                callback.onSuccess(ReadCommand.readResult(new ByteReader(result)));
+            }
+
+            @Override
+            public void onFailure(Failure failure) {
+                if (failure == Failure.DISK_FULL && isSingleToken(limited)) {
+                    readAfterBarrier(database, limited, callback);
+                } else {
+                    callback.onFailure(failure);
+                }
+            }
+        });
+    }
+
+    /** A replica of a release before 0.6.0 starts no barrier, so its result can remain unsettled. */
+    private static void readAfterBarrier(Database database, List<Span> spans, Callback<ReadResult> callback) {
+        BoundedQuery query = new BoundedQuery(spans, Limits.MAX_REQUEST_BYTES, false, true);
+        database.read(query.encodeSpans(), Callbacks.then(callback, untrimmed -> {
+            ReadResult result = query.trimResult(untrimmed);
+            if (hasUnsettledRow(result)) {
+                callback.onFailure(Failure.DISK_FULL);
+            } else {
+                callback.onSuccess(result);
+            }
+        }));
     }
 
     static boolean isSingleToken(List<Span> spans) {

@@ -1,14 +1,12 @@
 package io.rondo.cql.select;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.rondo.cql.plan.Plan;
 import io.rondo.cql.testing.CheckedDatabase;
 import io.rondo.cql.testing.TestSession;
 import io.rondo.cql.type.Values;
 import io.rondo.protocol.api.Failure;
-import io.rondo.testing.KnownBug;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -41,10 +39,7 @@ final class ExpiryTest {
         database.advanceSeconds(10);
         database.setCommandFailure(Failure.DISK_FULL);
 
-        KnownBug.expectFailure(
-                "U50",
-                () -> assertThatCode(() -> session.run("SELECT * FROM leases WHERE name = 'a'"))
-                        .doesNotThrowAnyException());
+        assertThat(session.run("SELECT * FROM leases WHERE name = 'a'")).isEmpty();
     }
 
     @Test

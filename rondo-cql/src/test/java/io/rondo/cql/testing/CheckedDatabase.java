@@ -217,13 +217,17 @@ public final class CheckedDatabase implements Database, Clock {
             assertThat(spans).hasSize(BoundedQuery.tryDecode(spans) == null ? 1 : 2);
             assertThat(RANGES.getRange(spans.getFirst().getLastToken())).isEqualTo(RANGES.getRange(firstToken));
         }
+        BoundedQuery query = BoundedQuery.tryDecode(spans);
+        if (query != null && query.settlesExpiry()) {
+            assertThat(isOneToken).isTrue();
+            committedMicrosByToken.put(firstToken, nowMicros + timestampLeadMicros);
+        }
         long committedMicros = isOneToken ? committedMicrosByToken.getOrDefault(firstToken, 0L) : 0;
         ReadResult whole = new ReadResult(
                 spans.stream().map(span -> span.readFrom(rows)).toList(),
                 committedMicros,
                 nowMicros + timestampLeadMicros,
                 isOneToken ? Timestamp.createBound(committedMicros) : null);
-        BoundedQuery query = BoundedQuery.tryDecode(spans);
         ReadResult result = query == null ? whole : query.trimResult(whole);
         if (!SizeQuery.isSizeQuery(spans)) {
             fetchedBytes += result.pages().stream().mapToLong(Page::byteCount).sum();

@@ -120,6 +120,11 @@ public final class ObservingJournal implements Journal {
     }
 
     @Override
+    public boolean hasSpace() {
+        return journal.hasSpace();
+    }
+
+    @Override
     public boolean isShared() {
         return journal.isShared();
     }

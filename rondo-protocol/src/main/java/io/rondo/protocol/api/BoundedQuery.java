@@ -11,18 +11,28 @@ import org.jspecify.annotations.Nullable;
  * marks it, as for a {@link SizeQuery}. A replica of a release before 0.6.0 returns all pages.
  *
  * @param isStrict whether the result has no pages if they exceed {@code maxBytes}. Otherwise it ends with the page that does.
+ * @param settlesExpiry whether a barrier first raises {@link ReadResult#committedMicros} to the current time. It needs one token, and excludes {@code isStrict}.
  */
-public record BoundedQuery(List<Span> spans, int maxBytes, boolean isStrict) {
+public record BoundedQuery(List<Span> spans, int maxBytes, boolean isStrict, boolean settlesExpiry) {
     private static final int PREFIX_MARKER = 2;
     private static final int STRICT_MARKER = 3;
+    private static final int EXPIRY_MARKER = 4;
+
+    public BoundedQuery(List<Span> spans, int maxBytes, boolean isStrict) {
+        this(spans, maxBytes, isStrict, false);
+    }
 
     public static @Nullable BoundedQuery tryDecode(List<Span> encoded) {
         Span marker = encoded.getLast();
         return marker.end() == null
-                        && (marker.rowLimit() == PREFIX_MARKER || marker.rowLimit() == STRICT_MARKER)
+                        && marker.rowLimit() >= PREFIX_MARKER
+                        && marker.rowLimit() <= EXPIRY_MARKER
                         && encoded.size() > 1
                 ? new BoundedQuery(
-                        encoded.subList(0, encoded.size() - 1), marker.byteLimit(), marker.rowLimit() == STRICT_MARKER)
+                        encoded.subList(0, encoded.size() - 1),
+                        marker.byteLimit(),
+                        marker.rowLimit() == STRICT_MARKER,
+                        marker.rowLimit() == EXPIRY_MARKER)
                 : null;
     }
 
@@ -30,8 +40,8 @@ public record BoundedQuery(List<Span> spans, int maxBytes, boolean isStrict) {
     public List<Span> encodeSpans() {
         List<Span> encoded = new ArrayList<>(spans.size() + 1);
         encoded.addAll(spans);
-        encoded.add(
-                new Span(spans.getFirst().start(), null, false, isStrict ? STRICT_MARKER : PREFIX_MARKER, maxBytes));
+        int marker = isStrict ? STRICT_MARKER : settlesExpiry ? EXPIRY_MARKER : PREFIX_MARKER;
+        encoded.add(new Span(spans.getFirst().start(), null, false, marker, maxBytes));
         return encoded;
     }
 

@@ -1,6 +1,7 @@
 package io.rondo.protocol.backup;
 
 import org.jspecify.annotations.Nullable;
+
 /**
  * The answer to a {@link BackupRequest}.
  *
@@ -8,7 +9,8 @@ import org.jspecify.annotations.Nullable;
  * @param boundMicros at least the cluster clock, and above the timestamp of every write in this chunk
  * @param portableCursor a cursor at which any replica of the range can continue the outcomes. Null before release 0.6.0.
  */
-public record BackupChunk(Status status, byte[] writes, byte[] cursor, long boundMicros, byte @Nullable [] portableCursor) {
+public record BackupChunk(
+        Status status, byte[] writes, byte[] cursor, long boundMicros, byte @Nullable [] portableCursor) {
     static final BackupChunk UNAVAILABLE = new BackupChunk(Status.UNAVAILABLE, new byte[0], new byte[0], 0, null);
 
     public enum Status {

@@ -88,7 +88,10 @@ public final class BackupSource {
         }
         Lease lease = leasesByBackupId.get(request.backupId());
         Pin pin = lease == null ? null : lease.pinsByRange.get(request.range());
-        if (lease == null || pin == null || pin.lossEpoch() != ring.getLossEpoch(request.range()) || !isCursorValid(request)) {
+        if (lease == null
+                || pin == null
+                || pin.lossEpoch() != ring.getLossEpoch(request.range())
+                || !isCursorValid(request)) {
             callback.accept(BackupChunk.UNAVAILABLE);
         } else if (isRowRequest) {
             readRows(pin, request.cursor(), callback);
@@ -209,14 +212,14 @@ public final class BackupSource {
                                     range,
                                     BackupChunk.Status.MORE,
                                     rows,
-                                    Keys.getSuccessor(rows.getLast().key()), pin.micros())
+                                    Keys.getSuccessor(rows.getLast().key()),
+                                    pin.micros())
                             : createChunk(range, BackupChunk.Status.LAST, rows, new byte[0], pin.micros()));
         });
     }
 
     /** Reads only below the watermark, where the history has every outcome, and each one's index is final. */
-    private void readOutcomes(
-            Pin pin, OutcomeCursor cursor, long pointMicros, Consumer<BackupChunk> callback) {
+    private void readOutcomes(Pin pin, OutcomeCursor cursor, long pointMicros, Consumer<BackupChunk> callback) {
         if (!pin.isValid()) {
             callback.accept(BackupChunk.UNAVAILABLE);
             return;
@@ -247,13 +250,19 @@ public final class BackupSource {
         });
     }
 
-    private BackupChunk createChunk(RangeState range, BackupChunk.Status status, List<Write> writes, OutcomeCursor cursor) {
+    private BackupChunk createChunk(
+            RangeState range, BackupChunk.Status status, List<Write> writes, OutcomeCursor cursor) {
         return createChunk(range, status, writes, cursor.encode(), cursor.startMicros());
     }
 
     /** The portable cursor skips no outcome, because replicas may order those of one microsecond differently. A repeated prefix has no effect. */
-    private BackupChunk createChunk(RangeState range, BackupChunk.Status status, List<Write> writes, byte[] cursor, long outcomeStartMicros) {
+    private BackupChunk createChunk(
+            RangeState range, BackupChunk.Status status, List<Write> writes, byte[] cursor, long outcomeStartMicros) {
         return new BackupChunk(
-                status, writes.isEmpty() ? new byte[0] : WriteBlocks.encode(writes), cursor, getBoundMicros(range), new OutcomeCursor(outcomeStartMicros, 0).encode());
+                status,
+                writes.isEmpty() ? new byte[0] : WriteBlocks.encode(writes),
+                cursor,
+                getBoundMicros(range),
+                new OutcomeCursor(outcomeStartMicros, 0).encode());
     }
 }

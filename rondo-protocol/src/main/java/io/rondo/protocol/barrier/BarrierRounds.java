@@ -38,7 +38,11 @@ public final class BarrierRounds {
     /** Every range counts as busy from {@code maxStateBytes} divided by this. */
     private static final int BUSY_MEMORY_DIVISOR = 16;
 
+    /** Bounds what the rounds that one node starts on request write before a peer can report its journal as full. */
+    private static final long REQUESTED_ROUND_SPACING_MICROS = 1_000;
+
     private static final class Schedule {
+        long nextRequestMicros = Long.MIN_VALUE;
         long dueMicros = NOT_DUE;
         long previousHighestMicros;
         long highestFenceMicros;
@@ -87,6 +91,7 @@ public final class BarrierRounds {
     private final Watermarks watermarks;
     private final Completion completion;
     private final Schedule[] schedules;
+    private long nextRequestMicros = Long.MIN_VALUE;
 
     public BarrierRounds(
             Identity self,
@@ -136,10 +141,24 @@ public final class BarrierRounds {
         } else if (nowMicros >= schedule.dueMicros) {
             schedule.dueMicros = NOT_DUE;
             if (handshake.isVoter(range)) {
-                startRound(range, schedule);
+                startRound(range, schedule, 0);
             }
         }
         return true;
+    }
+
+    /** Starts a barrier at {@code minMicros} or above, unless another is recent. The caller repeats the call until one has completed. */
+    public void requestRound(RangeState range, long minMicros) {
+        Schedule schedule = schedules[range.getIndex()];
+        long nowMicros = scheduler.getNowMicros();
+        long graceMicros = schedule.round == null ? 0 : settings.barrierIntervalMicros() / 4;
+        if (nowMicros >= Math.max(nextRequestMicros, schedule.nextRequestMicros + graceMicros)
+                && handshake.isVoter(range)) {
+            nextRequestMicros = Math.max(nextRequestMicros, nowMicros - settings.minRetryMicros())
+                    + REQUESTED_ROUND_SPACING_MICROS * self.getLoopCount();
+            schedule.nextRequestMicros = nowMicros + 4 * roundTrips.getTimeoutMicros(ring.getShards(range.getIndex()));
+            startRound(range, schedule, minMicros);
+        }
     }
 
     /** Postpones this replica's next barrier, after a change of placement. */
@@ -261,7 +280,7 @@ public final class BarrierRounds {
                 : Math.floorMod(voters.indexOf(self.getNodeId()) + range.getIndex(), voters.size());
     }
 
-    private void startRound(RangeState range, Schedule schedule) {
+    private void startRound(RangeState range, Schedule schedule, long minMicros) {
         Shards shards = ring.getBarrierShards(range.getIndex());
         long intervalMicros = settings.barrierIntervalMicros();
         long clusterMicros = state.getCurrentMicros(range);
@@ -270,7 +289,7 @@ public final class BarrierRounds {
         long micros = schedule.previousHighestMicros > clusterMicros + intervalMicros
                 ? schedule.previousHighestMicros + 1
                 : clusterMicros - Math.max(intervalMicros / 4, 4 * roundTrips.getTimeoutMicros(shards));
-        micros = Math.max(micros, Math.max(range.getFenceMicros(), schedule.highestFenceMicros));
+        micros = Math.max(Math.max(micros, minMicros), Math.max(range.getFenceMicros(), schedule.highestFenceMicros));
         // A barrier at the watermark would evict nothing, and the range would soon count as stalled.
         if (micros <= range.getWatermark().micros() && range.getHighestMicros() > clusterMicros + intervalMicros) {
             micros = Math.max(micros, range.getHighestMicros() + 1);

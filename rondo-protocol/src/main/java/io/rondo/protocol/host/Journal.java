@@ -61,6 +61,11 @@ public interface Journal {
     /** The bytes of this engine's records and their attachments, counted from any origin. */
     long getAppendedBytes();
 
+    /** Whether small records still fit without using up the free space that a restart needs. */
+    default boolean hasSpace() {
+        return true;
+    }
+
     /** The part of {@link #getAppendedBytes} that is not durable yet. */
     long getUnsyncedBytes();
 

@@ -2,6 +2,7 @@ package io.rondo.protocol.read;
 
 import io.rondo.protocol.api.BoundedQuery;
 import io.rondo.protocol.api.Callback;
+import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.api.ReadResult;
 import io.rondo.protocol.api.SizeQuery;
 import io.rondo.protocol.host.Event;
@@ -24,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  * token's home replica normally answers with the result instead.
  */
 final class LocalRead extends Read {
+    private static final long NO_BARRIER = 0;
+
     private final RangeState replica;
     private final List<TokenDependencies> dependencies = new ArrayList<>(0);
     private long observedMicros;
@@ -126,9 +129,36 @@ final class LocalRead extends Read {
                 return;
             }
         }
+        if (!settlesExpiry()) {
+            readResult(NO_BARRIER);
+        } else if (reader.scheduler.isClusterTimeConfirmed()) {
+            awaitBarrier(Math.max(observedMicros, reader.state.getCurrentMicros(replica)));
+        } else {
+            fail(Failure.UNAVAILABLE);
+        }
+    }
+
+    /** Once a majority is durably complete up to {@code micros}, every later transaction and probe reaches that time. */
+    private void awaitBarrier(long micros) {
+        if (isFinished || !replica.isCurrent()) {
+            restart();
+        } else if (reader.watermarks.isCompleteWithMajority(replica, probe.firstToken(), micros)) {
+            readResult(micros);
+        } else if (reader.diskSpaceGuard.hasJournalSpace(shards)) {
+            reader.barriers.get().requestRound(replica, micros);
+            reader.scheduler.schedule(reader.settings.minRetryMicros(), () -> awaitBarrier(micros));
+        } else {
+            fail(Failure.DISK_FULL);
+        }
+    }
+
+    /** After a barrier, the result is of {@code barrierMicros}. Otherwise the cells that expired during the wait would need another. */
+    private void readResult(long barrierMicros) {
         boolean isScan = probe.firstToken() != probe.lastToken();
         Timestamp frontier = isScan ? null : reader.state.getFrontier(replica, probe.firstToken());
-        long committedMicros = frontier == null ? replica.getWatermark().getLowestMicros() : frontier.micros();
+        long committedMicros = frontier == null
+                ? replica.getWatermark().getLowestMicros()
+                : Math.max(frontier.micros(), barrierMicros);
         readPages(pages -> {
             if (pages == null) {
                 restart();
@@ -137,8 +167,8 @@ final class LocalRead extends Read {
             long appliedMicros = isScan
                     ? replica.getAppliedBoundMicros()
                     : reader.state.getFrontier(replica, probe.firstToken()).micros();
-            long upperMicros =
-                    Math.max(Math.max(observedMicros, appliedMicros), reader.state.getCurrentMicros(replica));
+            long currentMicros = barrierMicros == NO_BARRIER ? reader.state.getCurrentMicros(replica) : barrierMicros;
+            long upperMicros = Math.max(Math.max(observedMicros, appliedMicros), currentMicros);
             succeed(new ReadResult(pages, committedMicros, upperMicros, frontier), Event.READ_LOCAL);
         });
     }

@@ -2,6 +2,7 @@ package io.rondo.protocol.read;
 
 import io.rondo.protocol.admission.Bottleneck;
 import io.rondo.protocol.admission.Waiter;
+import io.rondo.protocol.api.BoundedQuery;
 import io.rondo.protocol.api.Callback;
 import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.api.ReadResult;
@@ -128,6 +129,11 @@ abstract sealed class Read implements Cancellation, Waiter permits LocalRead, Re
             reader.observer.countEvent(Event.READ_HEDGED);
             askNearestReplica();
         }
+    }
+
+    boolean settlesExpiry() {
+        BoundedQuery query = BoundedQuery.tryDecode(spans);
+        return query != null && query.settlesExpiry();
     }
 
     void askNearestReplica() {

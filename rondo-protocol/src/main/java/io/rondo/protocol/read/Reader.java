@@ -8,6 +8,7 @@ import io.rondo.protocol.admission.Capacity;
 import io.rondo.protocol.api.Callback;
 import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.api.ReadResult;
+import io.rondo.protocol.barrier.BarrierRounds;
 import io.rondo.protocol.host.Event;
 import io.rondo.protocol.host.Observer;
 import io.rondo.protocol.message.DelegatedRead;
@@ -24,6 +25,7 @@ import io.rondo.protocol.ring.Ring;
 import io.rondo.protocol.row.Row;
 import io.rondo.protocol.row.Span;
 import io.rondo.protocol.runtime.Address;
+import io.rondo.protocol.runtime.DiskSpaceGuard;
 import io.rondo.protocol.runtime.FailureDetector;
 import io.rondo.protocol.runtime.Identity;
 import io.rondo.protocol.runtime.Outbox;
@@ -38,6 +40,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,6 +64,8 @@ public final class Reader {
     private final RestartHandshake handshake;
     final DependencyWaits waits;
     final Watermarks watermarks;
+    final DiskSpaceGuard diskSpaceGuard;
+    final Supplier<BarrierRounds> barriers;
     final AdmissionController admission;
     private final Long2ObjectMap<Read> reads = new Long2ObjectOpenHashMap<>();
 
@@ -80,7 +85,9 @@ public final class Reader {
             ReplicaState state,
             RestartHandshake handshake,
             DependencyWaits waits,
-            Watermarks watermarks) {
+            Watermarks watermarks,
+            DiskSpaceGuard diskSpaceGuard,
+            Supplier<BarrierRounds> barriers) {
         this.self = self;
         this.rowDamage = rowDamage;
         this.settings = settings;
@@ -96,6 +103,8 @@ public final class Reader {
         this.handshake = handshake;
         this.waits = waits;
         this.watermarks = watermarks;
+        this.diskSpaceGuard = diskSpaceGuard;
+        this.barriers = barriers;
         this.admission = admission;
     }
 

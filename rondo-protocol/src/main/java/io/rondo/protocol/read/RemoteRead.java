@@ -1,6 +1,7 @@
 package io.rondo.protocol.read;
 
 import io.rondo.protocol.api.Callback;
+import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.api.ReadResult;
 import io.rondo.protocol.message.ForwardedRead;
 import io.rondo.protocol.message.Message;
@@ -15,7 +16,9 @@ final class RemoteRead extends Read {
 
     @Override
     void startAttempt() {
-        if (askedMask != shards.getFullMask()) {
+        if (settlesExpiry() && !reader.diskSpaceGuard.hasJournalSpace(shards)) {
+            fail(Failure.DISK_FULL);
+        } else if (askedMask != shards.getFullMask()) {
             askNearestReplica();
         }
     }

@@ -127,6 +127,14 @@ public final class Watermarks {
         }
     }
 
+    /** Whether this replica is complete on {@code token} up to {@code micros}, and a majority is so durably. */
+    public boolean isCompleteWithMajority(RangeState range, long token, long micros) {
+        Predicate<Bound> isReached = complete -> Math.min(complete.micros(), complete.getMicros(token)) >= micros;
+        Shards shards = ring.getShards(range.getIndex());
+        return isReached.test(range.getComplete())
+                && shards.hasMajority(getReports(range).getMask(shards, report -> isReached.test(report.complete())));
+    }
+
     public void onEviction(RangeState range, Eviction eviction) {
         adopt(range, eviction.watermark());
         state.evictUnapplied(range, eviction.watermark(), Set.copyOf(eviction.retained()));

@@ -3,6 +3,7 @@ package io.rondo.protocol.runtime;
 import io.rondo.protocol.Settings;
 import io.rondo.protocol.api.Command;
 import io.rondo.protocol.api.DiskPressure;
+import io.rondo.protocol.host.Journal;
 import io.rondo.protocol.host.RowStore;
 import io.rondo.protocol.message.DiskReport;
 import io.rondo.protocol.ring.Shards;
@@ -18,7 +19,7 @@ public final class DiskSpaceGuard {
     /** {@link #refreshState} runs at least once in each barrier interval. */
     private static final int REPORT_LIFETIME_IN_BARRIER_INTERVALS = 3;
 
-    private record Report(DiskPressure pressure, long expiryMicros) {}
+    private record Report(DiskPressure pressure, boolean hasJournalSpace, long expiryMicros) {}
 
     private final Identity self;
     private final Scheduler scheduler;
@@ -26,6 +27,7 @@ public final class DiskSpaceGuard {
     private final HealthReports healthReports;
     private final Outbox outbox;
     private final RowStore rowStore;
+    private final Journal journal;
     private final long maxSilenceMicros;
     private final long reportLifetimeMicros;
     private final Int2ObjectMap<Report> reportsByNodeId = new Int2ObjectOpenHashMap<>();
@@ -37,13 +39,15 @@ public final class DiskSpaceGuard {
             FailureDetector failureDetector,
             HealthReports healthReports,
             Outbox outbox,
-            RowStore rowStore) {
+            RowStore rowStore,
+            Journal journal) {
         this.self = self;
         this.scheduler = scheduler;
         this.failureDetector = failureDetector;
         this.healthReports = healthReports;
         this.outbox = outbox;
         this.rowStore = rowStore;
+        this.journal = journal;
         this.maxSilenceMicros = settings.requestTimeoutMicros();
         this.reportLifetimeMicros = REPORT_LIFETIME_IN_BARRIER_INTERVALS * settings.barrierIntervalMicros();
     }
@@ -62,12 +66,15 @@ public final class DiskSpaceGuard {
     public void sendReportIfUnderPressure(Address receiver) {
         DiskPressure pressure = rowStore.getDiskPressure();
         if (pressure != DiskPressure.NONE) {
-            outbox.send(receiver, new DiskReport(pressure));
+            outbox.send(receiver, new DiskReport(pressure, journal.hasSpace()));
         }
     }
 
     public void onReport(int nodeId, DiskReport report) {
-        reportsByNodeId.put(nodeId, new Report(report.pressure(), scheduler.getNowMicros() + reportLifetimeMicros));
+        reportsByNodeId.put(
+                nodeId,
+                new Report(
+                        report.pressure(), report.hasJournalSpace(), scheduler.getNowMicros() + reportLifetimeMicros));
     }
 
     /** Whether this engine must neither coordinate nor store the transactions of {@code shards}. */
@@ -96,6 +103,15 @@ public final class DiskSpaceGuard {
         }
         return getLiveMaskBelow(shards, DiskPressure.HIGH) == getLiveMask(shards)
                 || hasMajorityBelow(shards, command.addsData() ? DiskPressure.MODERATE : DiskPressure.CRITICAL);
+    }
+
+    /** Whether {@link Journal#hasSpace} holds at each voter of {@code shards}, as far as reported. */
+    public boolean hasJournalSpace(Shards shards) {
+        return (!isVoter(shards) || journal.hasSpace())
+                && shards.voters().stream().allMatch(nodeId -> {
+                    Report report = reportsByNodeId.get(nodeId);
+                    return report == null || report.hasJournalSpace();
+                });
     }
 
     /** Whether this engine is suspended for a range, while a majority of each can store transactions. */

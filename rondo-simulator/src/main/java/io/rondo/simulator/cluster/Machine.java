@@ -222,7 +222,7 @@ public final class Machine {
         diskPressure = pressure;
     }
 
-    /** Matters only under high pressure. */
+    /** Under high pressure, whether rows still fit. Under critical pressure, whether a journal segment does. */
     public void setDiskMargin(boolean hasMargin) {
         hasDiskMargin = hasMargin;
     }

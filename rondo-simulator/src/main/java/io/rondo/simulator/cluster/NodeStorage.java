@@ -3,6 +3,7 @@ package io.rondo.simulator.cluster;
 import io.rondo.membership.rollback.Observations;
 import io.rondo.membership.rollback.ObservingJournal;
 import io.rondo.membership.rollback.Progress;
+import io.rondo.protocol.api.DiskPressure;
 import io.rondo.simulator.core.Environment;
 import io.rondo.simulator.core.Parameters;
 import io.rondo.simulator.disk.RowTable;
@@ -128,6 +129,11 @@ public final class NodeStorage implements JournalHost, FlushTracker {
     @Override
     public long getUnflushedPosition(int loopIndex) {
         return rowTables.get(loopIndex).getUnflushedPosition();
+    }
+
+    @Override
+    public boolean hasSpaceForFile(long byteCount) {
+        return machine.getDiskPressure() != DiskPressure.CRITICAL || machine.hasDiskMargin();
     }
 
     @Override

@@ -1,12 +1,12 @@
 package io.rondo.simulator.scenario;
 
 import static io.rondo.simulator.scenario.Packets.involving;
-import static java.util.Objects.requireNonNullElse;
 import static io.rondo.simulator.scenario.Scenario.MILLISECOND;
 import static io.rondo.simulator.scenario.Scenario.SECOND;
 import static io.rondo.simulator.scenario.Scenario.TOKEN_A;
 import static io.rondo.simulator.scenario.Scenario.TOKEN_A2;
 import static io.rondo.simulator.scenario.Scenario.TOKEN_B;
+import static java.util.Objects.requireNonNullElse;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rondo.protocol.backup.BackupChunk;
@@ -67,10 +67,12 @@ class BackupScenarioTest {
         scenario.runFor(10 * SECOND);
         scenario.healNetwork();
         scenario.runFor(10 * SECOND);
-        assertThat(fetchChunk(1, new BackupRequest(1, 0, BackupRequest.FUTURE_POINT, backup.portableCursor)).status())
+        assertThat(fetchChunk(1, new BackupRequest(1, 0, BackupRequest.FUTURE_POINT, backup.portableCursor))
+                        .status())
                 .isEqualTo(BackupChunk.Status.UNAVAILABLE);
         fetchChunk(3, new BackupRequest(1, 0, BackupRequest.PIN_ONLY, new byte[0]));
-        assertThat(fetchChunk(3, new BackupRequest(1, 0, BackupRequest.FUTURE_POINT, backup.portableCursor)).status())
+        assertThat(fetchChunk(3, new BackupRequest(1, 0, BackupRequest.FUTURE_POINT, backup.portableCursor))
+                        .status())
                 .as("status at a replica that was pinned after it had trimmed its history")
                 .isEqualTo(BackupChunk.Status.UNAVAILABLE);
 
@@ -78,7 +80,8 @@ class BackupScenarioTest {
         backup.cursor = backup.portableCursor;
 
         assertThat(backup.copyChunks(BackupRequest.FUTURE_POINT)).isEqualTo(BackupChunk.Status.PENDING);
-        assertThat(backup.rows.values().toArray()).isEqualTo(new Copy(2).rows.values().toArray());
+        assertThat(backup.rows.values().toArray())
+                .isEqualTo(new Copy(2).rows.values().toArray());
     }
 
     @Test

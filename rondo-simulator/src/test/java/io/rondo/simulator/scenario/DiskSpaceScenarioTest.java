@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rondo.protocol.api.DiskPressure;
 import io.rondo.protocol.api.Failure;
+import io.rondo.protocol.api.ReadResult;
 import io.rondo.protocol.host.Event;
 import io.rondo.protocol.message.CatchUpRequest;
 import io.rondo.protocol.ring.NodeSet;
@@ -21,6 +22,7 @@ import io.rondo.simulator.workload.Operation;
 import io.rondo.simulator.workload.Statement;
 import io.rondo.simulator.workload.TestRows;
 import io.rondo.testing.KnownBug;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -175,6 +177,55 @@ class DiskSpaceScenarioTest {
         }
         setPressures(NONE, NONE, NONE);
         scenario.finish();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, false", "4, false", "1, true"})
+    void barrierSettlesExpiryDurablyOnCriticalReplicas(int coordinatorId, boolean isReplicaDown) {
+        scenario.awaitSuccess(scenario.append(1, TOKEN_A));
+        IntStream.rangeClosed(1, 3)
+                .forEach(nodeId -> scenario.getMachine(nodeId).setDiskMargin(true));
+        if (isReplicaDown) {
+            scenario.crash(3);
+        }
+        setPressures(CRITICAL, CRITICAL, CRITICAL);
+        long expiryMicros = awaitResult(scenario.read(1, TOKEN_A)).observedMicros();
+
+        assertThat(awaitResult(scenario.readAfterBarrier(coordinatorId, TOKEN_A))
+                        .committedMicros())
+                .isGreaterThanOrEqualTo(expiryMicros);
+
+        for (int nodeId = 1; nodeId <= 3; nodeId++) {
+            scenario.getMachine(nodeId).setClockOffsetMicros(-60 * SECOND);
+            scenario.restart(nodeId);
+        }
+        setPressures(NONE, NONE, NONE);
+        assertThat(awaitResult(scenario.read(3, TOKEN_A)).observedMicros()).isGreaterThanOrEqualTo(expiryMicros);
+        scenario.awaitSuccess(scenario.append(3, TOKEN_A));
+        assertThat(awaitResult(scenario.read(3, TOKEN_A)).committedMicros()).isGreaterThanOrEqualTo(expiryMicros);
+    }
+
+    @Test
+    void readsStartNoBarrierOnceTheJournalOfAReplicaIsFull() {
+        scenario.getMachine(1).setDiskMargin(true);
+        scenario.getMachine(2).setDiskMargin(true);
+        setPressures(CRITICAL, CRITICAL, CRITICAL);
+
+        Operation.Answer answer;
+        int readCount = 0;
+        do {
+            answer = scenario.awaitAnswer(scenario.readAfterBarrier(1, TOKEN_A));
+            scenario.runFor(SECOND);
+        } while (answer instanceof Operation.Answer.RowsRead && ++readCount < 100);
+
+        Operation read = scenario.readAfterBarrier(1, TOKEN_A);
+        assertRefused(read);
+        scenario.awaitSuccess(scenario.read(1, TOKEN_A));
+        KnownBug.expectFailure("U50", () -> assertThat(read.getAnswer()).isInstanceOf(Operation.Answer.RowsRead.class));
+    }
+
+    private ReadResult awaitResult(Operation read) {
+        return ((Operation.Answer.RowsRead) scenario.awaitAnswer(scenario.awaitSuccess(read))).result();
     }
 
     /** Also runs for longer than the request timeout, in which a suspended replica finishes its transactions. */

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.rondo.protocol.Engine;
 import io.rondo.protocol.Limits;
 import io.rondo.protocol.Settings;
+import io.rondo.protocol.api.BoundedQuery;
 import io.rondo.protocol.api.ReadResult;
 import io.rondo.protocol.host.Event;
 import io.rondo.protocol.message.PreAccept;
@@ -112,6 +113,11 @@ final class Scenario {
 
     Operation read(int nodeId, long token) {
         return send(nodeId, history.startRead(List.of(TestRows.getTokenSpan(token))));
+    }
+
+    Operation readAfterBarrier(int nodeId, long token) {
+        BoundedQuery query = new BoundedQuery(List.of(TestRows.getTokenSpan(token)), Span.UNLIMITED, false, true);
+        return send(nodeId, history.startRead(query.encodeSpans()));
     }
 
     Operation readRow(int nodeId, long token, int rowIndex) {

@@ -13,6 +13,9 @@ public interface FlushTracker {
     /** Starts a flush without waiting for it. Called while unflushed writes retain too many released segments. */
     void requestFlush() throws IOException;
 
+    /** Whether a new file of {@code byteCount} leaves the disk its last reserve. Never blocks, and any thread may call. */
+    boolean hasSpaceForFile(long byteCount);
+
     /** A count that never decreases, not even in a crash. A store that cannot be rolled back may return a constant. */
     long getFlushedWriteCount() throws IOException;
 

@@ -142,6 +142,11 @@ public final class LoopJournal implements Journal {
     }
 
     @Override
+    public boolean hasSpace() {
+        return journal.hasSpace();
+    }
+
+    @Override
     public boolean isShared() {
         return journal.getOptions().loopCount() > 1;
     }

@@ -89,6 +89,12 @@ final class SegmentList implements Closeable {
         return !spareSegments.isEmpty();
     }
 
+    /** What can be written before a segment must be created, which happens when the last spare one is taken. */
+    synchronized long getPreallocatedBytes() {
+        return (long) spareSegments.size() * options.segmentBytes()
+                - usedSegments.getLast().getEndOffset();
+    }
+
     synchronized long getDiskBytes() {
         return getAllSegments().stream()
                 .mapToLong(segment -> Math.max(options.segmentBytes(), segment.getEndOffset()))

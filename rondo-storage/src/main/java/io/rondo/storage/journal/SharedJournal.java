@@ -131,6 +131,12 @@ public final class SharedJournal implements Closeable {
         return recoveredOffset;
     }
 
+    /** Whether the disk has room for another segment, or a quarter of a segment can be written without one. */
+    boolean hasSpace() {
+        return flushTracker.hasSpaceForFile(options.segmentBytes())
+                || segments.getPreallocatedBytes() >= options.segmentBytes() / 4;
+    }
+
     public long getDiskBytes() {
         return segments.getDiskBytes();
     }

@@ -108,6 +108,11 @@ public final class SharedRowStore implements FlushTracker, AutoCloseable {
     }
 
     @Override
+    public boolean hasSpaceForFile(long byteCount) {
+        return diskSpace.hasSpaceForFlush(byteCount);
+    }
+
+    @Override
     public void requestFlush() {
         writer.requestFlush();
     }

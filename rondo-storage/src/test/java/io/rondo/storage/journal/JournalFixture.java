@@ -23,6 +23,7 @@ public final class JournalFixture implements JournalHost, FlushTracker {
     long flushedWriteCount;
     long requiredWriteCount;
     int flushRequestCount;
+    boolean hasDiskSpace = true;
     public SharedJournal journal;
 
     private final SplittableRandom random = new SplittableRandom(1);
@@ -108,6 +109,11 @@ public final class JournalFixture implements JournalHost, FlushTracker {
     @Override
     public long getUnflushedPosition(int loopIndex) {
         return unflushedPositions[loopIndex];
+    }
+
+    @Override
+    public boolean hasSpaceForFile(long byteCount) {
+        return hasDiskSpace;
     }
 
     @Override

@@ -61,6 +61,23 @@ class SharedJournalTest {
     }
 
     @Test
+    void spaceOnAFullDiskEndsBeforeASegmentIsCreated() {
+        fixture.hasDiskSpace = false;
+        fixture.journal.maintainSegments();
+        long diskBytes = fixture.journal.getDiskBytes();
+        assertThat(fixture.getLoop(0).hasSpace()).isTrue();
+
+        while (fixture.getLoop(0).hasSpace()) {
+            fixture.appendAndSync(0, "r");
+            fixture.journal.maintainSegments();
+            assertThat(fixture.journal.getDiskBytes()).isEqualTo(diskBytes);
+        }
+
+        fixture.hasDiskSpace = true;
+        assertThat(fixture.getLoop(0).hasSpace()).isTrue();
+    }
+
+    @Test
     void failureToCreateASegmentIsFatal() {
         fixture.directory.remainingOperationCount = 0;
         fixture.journal.maintainSegments();
