@@ -10,9 +10,10 @@
   - A node that lacks such a prepared statement accepts the `PREPARE` that follows its `UNPREPARED`. Each execution is planned again, so it can only end in a lookup.
 - **Limits.** An outcome from before the upgrade never recorded its definitions or time, so the resend's plan formats it. Release 0.4.0 has no command for a lookup. The lookup tries about 64 definitions, and none that was evicted.
   A statement that is valid on a table that was recreated with another partition key has another token. The schema records the time of the last such change, and a request whose ID is at most a day later
-  first looks up its former tokens (`FormerKeyLookup`). No later ID was accepted before the change. The time is not recorded until every node runs 0.6.0, so a resend after an earlier change still runs as a new request.
-  A tester (a model) then showed that renames change a partition key too, which is fixed (`RenamedKeyResendTest`). A resend that spans several recreations can still run again:
-  the history merges repeated columns, so an intermediate definition may not be reconstructed. That case is expected to fail.
+  first looks up its former tokens (`FormerKeyLookup`). No later ID was accepted before the change. The time cannot be recorded until every node runs 0.6.0. Until then, a node of 0.6.0 looks up every ID on such a table, and then it records that time.
+  A tester (a model) then showed that renames change a partition key too, which is fixed (`RenamedKeyResendTest`). A resend that spanned several changes still ran again, because the history merges repeated columns.
+  `KeyHistory` now stores each definition that loses a column, up to 192 KiB. `RandomSchemaResendTest` resends after random recreations, renames and drops: 44 of 100 seeds failed before, and 0 of 300 after.
+  A resend can still run again if a node of 0.4.0 remains, if its coordinator is of 0.5.0, or if it spans several changes that were evicted or precede the upgrade.
   For that day, such writes take a second commit, which needs the former token's range. Adding that token to the write itself was rejected: writes that shared the old key would conflict.
   If a column has another type and the node lacks the prepared statement, the Java and Python drivers stop at "ID mismatch".
 - **Found later** by a tester (a model). gocql got the rows in the columns of a reconstructed table, not of its preparation, and the reconstruction never removed a new key column. Both are fixed.
@@ -22,7 +23,9 @@
   A name that moves into, out of or within the primary key now gets no value (`ColumnProjectionTest`): a rename needs a match by index, and a recreated table one by name.
 - **Open.** That resend still gets `WriteTimeout` after such a move, or if the table was recreated with an incompatible type or other key columns. gocql decodes by its new preparation, in which the old value has no column, and null would be a wrong answer.
   A tester (a model) showed that gocql's resend gets `Invalid` on a node where it never prepared the statement, if a column that it names was dropped or renamed: 6 of 9 resends.
-  gocql prepares on each node before its first `EXECUTE` there, and that `PREPARE` has no request ID. Accepting it would need the variables of a guessed definition for every invalid statement. That was not tried.
-- **Tests.** `FirstAnswerTest`, whose cases of that `PREPARE` and of a table that was recreated during the upgrade are expected to fail; `AccessControlTest.resendAfterADroppedColumnNeedsTheGrantsOfItsFirstAttempt`.
+  gocql prepares on each node before its first `EXECUTE` there, and that `PREPARE` has no request ID. It is now accepted under the newest former definition, if its text has `REQUEST_ID`; each execution can only end in a lookup or `Invalid`.
+  It is still refused if the ID is a custom payload, which gocql omits from `PREPARE`. That frame equals the one of a write without an ID. Accepting all of them was written and withdrawn after reading gocql's source:
+  it caches the former types, and if the column then returns with another type, it fails to marshal the values without asking the node again. Statements with `REQUEST_ID` now have that risk, like any that was prepared before the change.
+- **Tests.** `FirstAnswerTest` and `RenamedKeyResendTest`, whose cases of a payload and of an evicted definition are expected to fail; `AccessControlTest.resendAfterADroppedColumnNeedsTheGrantsOfItsFirstAttempt`.
 - **Cost.** With an ID, a conditional write on one table and a transaction with `SELECT` carry their table definitions: about 40 bytes, and 9 plus the name for each column. An outcome stores them only if it has rows.
   An invalid write with an ID takes a commit, and gets `Unavailable` if its first partition has no majority.

@@ -177,7 +177,7 @@ public final class RequestProcessor {
 
     private void answerRefusal(Request request, CqlException refusal) {
         if (request.getMessage() instanceof Prepare prepare
-                && request.getSession().hasUnknownIds()) {
+                && request.getSession().mayAwaitPreparation(prepare.cqlQuery)) {
             request.runAtLowPriority(JobKind.METADATA, () -> prepareForLookup(request, prepare.cqlQuery, refusal));
         } else if (refusal instanceof MissingFieldException
                 && request.getMessage() instanceof StatementMessage execute

@@ -1,5 +1,6 @@
 package io.rondo.cql.request;
 
+import io.rondo.cql.schema.KeyHistory;
 import com.datastax.oss.protocol.internal.ProtocolConstants.SchemaChangeTarget;
 import com.datastax.oss.protocol.internal.ProtocolConstants.SchemaChangeType;
 import com.datastax.oss.protocol.internal.response.event.SchemaChangeEvent;
@@ -50,7 +51,7 @@ final class SchemaCommands {
             Schema changed = editor.apply(statement);
             warnings.clear();
             warnings.addAll(editor.getWarnings());
-            return environment.cluster().supportsRelease06()
+            return hasKeyHistory(current)
                     ? changed.withKeyChangeAfter(current, environment.clock().getLatestMicros() / 1000)
                     : changed.withIdsOfRelease05(current);
         });
@@ -140,9 +141,17 @@ final class SchemaCommands {
     }
 
     private Schema applyUpgrade(Schema schema) {
-        return environment.cluster().isUpgradeComplete()
+        Schema upgraded = environment.cluster().isUpgradeComplete()
                 ? schema.withUpgradeCompleted(environment.clock().getLatestMicros())
                 : schema;
+        return hasKeyHistory(schema)
+                ? upgraded.withEarlierKeyChanges(environment.clock().getLatestMicros() / 1000)
+                : upgraded;
+    }
+
+    /** Another node may have learned first that all run release 0.6.0. */
+    private boolean hasKeyHistory(Schema schema) {
+        return environment.cluster().supportsRelease06() || !schema.keyHistory().equals(KeyHistory.EMPTY);
     }
 
     private CompletableFuture<?> resetGrants(SchemaChangeEvent event, Session session) {

@@ -130,13 +130,20 @@ public final class Session {
         return !hasRefusedMissingField;
     }
 
-    boolean hasUnknownIds() {
-        return !unknownIds.isEmpty();
+    /** gocql prepares only for an execution, and does so on each node before its first {@code EXECUTE} there. */
+    boolean mayAwaitPreparation(String text) {
+        return (driver.isGocql() && ResendLookup.mayNameRequestId(text)) || !unknownIds.isEmpty();
     }
 
     /** The ID with which to answer the preparation of {@code statement} if an execution may be waiting for it, otherwise null. */
     byte @Nullable [] findAwaitedId(PreparedStatement statement) {
         byte[] id = unknownIds.get(statement.getKey());
+        if (id == null
+                && driver.isGocql()
+                && statement.mayNameRequestId()
+                && !statement.getPlanned().getSource().getCommandTableNames().isEmpty()) {
+            return statement.getId(driver);
+        }
         // These drivers insist on their ID, and keep the variables that belong to it.
         if (id == null || driver.isJava() || driver.isPython()) {
             return id;

@@ -12,8 +12,8 @@ import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
- * Reconstructs from the {@link SchemaHistory} the definitions that some tables may have had. The history lacks added columns and the
- * boundaries of changes, so these are only candidates, for which a stored fingerprint is the test.
+ * Lists the definitions that some tables may have had. Those that the {@link KeyHistory} lacks are reconstructed from the {@link
+ * SchemaHistory}. That lacks added columns and the boundaries of changes, so these are only candidates, for which a stored fingerprint is the test.
  */
 public final class FormerSchemas {
     private static final int MAX_CANDIDATE_COUNT = 32;
@@ -47,6 +47,8 @@ public final class FormerSchemas {
                 .map(FormerSchemas::getTableName)
                 .forEach(schemas.droppedTables::add);
         schemas.addCandidate(schemas.columnsByTable);
+        Set<Schema> allCandidates = new LinkedHashSet<>(schemas.candidates);
+        allCandidates.addAll(findRecordedSchemas(current, tableNames));
         for (int index = history.size() - 1; index >= 0; index--) {
             schemas.restoreColumn(history.get(index));
             if (isFirstColumn(history.get(index)) && schemas.candidates.size() < MAX_CANDIDATE_COUNT) {
@@ -54,8 +56,23 @@ public final class FormerSchemas {
             }
         }
         schemas.addCandidate(schemas.columnsByTable);
-        schemas.candidates.addAll(schemas.shortKeyCandidates);
-        return List.copyOf(schemas.candidates);
+        allCandidates.addAll(schemas.candidates);
+        allCandidates.addAll(schemas.shortKeyCandidates);
+        return List.copyOf(allCandidates);
+    }
+
+    /** The definitions before each recorded change of one of {@code tableNames}, newest first. */
+    private static Set<Schema> findRecordedSchemas(Schema current, Set<List<String>> tableNames) {
+        FormerSchemas schemas = new FormerSchemas(current, tableNames);
+        for (Table table : current.keyHistory().formerTables().reversed()) {
+            List<String> tableName = List.of(table.keyspace(), table.name());
+            if (tableNames.contains(tableName)) {
+                schemas.columnsByTable.put(tableName, table.columns());
+                table.columns().forEach(column -> schemas.addTypes(column.type()));
+                schemas.addCandidate(schemas.columnsByTable);
+            }
+        }
+        return schemas.candidates;
     }
 
     private void restoreColumn(FormerColumn former) {

@@ -22,7 +22,6 @@ import org.jspecify.annotations.Nullable;
  * @param fenceVersion the register version of the last change that altered, truncated or dropped a table. A plan from
  *     an earlier version may name retired IDs, and must not run.
  * @param isRestoring whether a restore has yet to write some of the rows
- * @param keyChangeMillis when a table last got another partition key, or 0. Set only once every node runs release 0.6.0.
  */
 public record Schema(
         Map<String, Keyspace> keyspaces,
@@ -31,9 +30,9 @@ public record Schema(
         long fenceVersion,
         InheritedHorizon inheritedHorizon,
         boolean isRestoring,
-        long keyChangeMillis) {
+        KeyHistory keyHistory) {
     public static final Schema EMPTY =
-            new Schema(Map.of(), 1, SchemaHistory.EMPTY, 0, InheritedHorizon.UNBOUNDED, false, 0);
+            new Schema(Map.of(), 1, SchemaHistory.EMPTY, 0, InheritedHorizon.UNBOUNDED, false, KeyHistory.EMPTY);
 
     private static final int TABLE_ID_BLOCK_SIZE = 1 << 20;
     private static final int TABLE_ID_GENERATION_COUNT = 16;
@@ -56,7 +55,7 @@ public record Schema(
         tablesByKeyspace.forEach((name, keyspaceTables) ->
                 keyspaces.put(name, new Keyspace(name, typesByKeyspace.getOrDefault(name, Map.of()), keyspaceTables)));
         return new Schema(
-                keyspaces, EMPTY.nextTableId, EMPTY.history, EMPTY.fenceVersion, EMPTY.inheritedHorizon, false, 0);
+                keyspaces, EMPTY.nextTableId, EMPTY.history, EMPTY.fenceVersion, EMPTY.inheritedHorizon, false, KeyHistory.EMPTY);
     }
 
     public Stream<Table> getTables() {
@@ -65,8 +64,7 @@ public record Schema(
 
     /** Whether this schema has exactly the definition {@code table}. */
     public boolean hasTable(Table table) {
-        Keyspace keyspace = keyspaces.get(table.keyspace());
-        return keyspace != null && table.equals(keyspace.tables().get(table.name()));
+        return table.equals(findTable(table.keyspace(), table.name()));
     }
 
     /** Matches the IDs that DROP and TRUNCATE have retired. No later schema uses them, so their rows are garbage. */
@@ -83,7 +81,7 @@ public record Schema(
         int blockIndex = nextTableId / TABLE_ID_BLOCK_SIZE;
         int skippedBlockCount = Math.floorMod(metadataLossCount - blockIndex, TABLE_ID_GENERATION_COUNT);
         int tableId = Math.max(nextTableId, Math.multiplyExact(blockIndex + skippedBlockCount, TABLE_ID_BLOCK_SIZE));
-        return new Schema(keyspaces, tableId, history, fenceVersion, inheritedHorizon, isRestoring, keyChangeMillis);
+        return new Schema(keyspaces, tableId, history, fenceVersion, inheritedHorizon, isRestoring, keyHistory);
     }
 
     /** Raises the fence to {@code version} unless every table of {@code previous} is unchanged in this schema. */
@@ -99,7 +97,7 @@ public record Schema(
         }
         InheritedHorizon bounded =
                 equals(EMPTY) ? InheritedHorizon.NONE : new InheritedHorizon(Horizon.EMPTY, nowMicros / 1000);
-        return new Schema(keyspaces, nextTableId, history, fenceVersion, bounded, isRestoring, keyChangeMillis);
+        return new Schema(keyspaces, nextTableId, history, fenceVersion, bounded, isRestoring, keyHistory);
     }
 
     /** This schema for a new cluster, whose register versions start again, so it has no fence. */
@@ -111,12 +109,12 @@ public record Schema(
                         EMPTY.fenceVersion,
                         restoredHorizon,
                         lacksRows,
-                        keyChangeMillis)
+                        keyHistory)
                 .withTableIdGeneration(0);
     }
 
     public Schema withFence(long version) {
-        return new Schema(keyspaces, nextTableId, history, version, inheritedHorizon, isRestoring, keyChangeMillis);
+        return new Schema(keyspaces, nextTableId, history, version, inheritedHorizon, isRestoring, keyHistory);
     }
 
     /** This schema, with the statement IDs that release 0.5.0 computes for the changes since {@code previous}. */
@@ -128,31 +126,52 @@ public record Schema(
                 fenceVersion,
                 inheritedHorizon,
                 isRestoring,
-                keyChangeMillis);
+                keyHistory);
     }
 
-    /** Records {@code nowMillis} if a creation or a rename since {@code previous} has given a table another partition key than it once had. */
+    /**
+     * Records the definitions of {@code previous} that have lost a column, and {@code nowMillis} if a creation or a rename has given a
+     * table another partition key than it once had.
+     */
     public Schema withKeyChangeAfter(Schema previous, long nowMillis) {
-        Map<List<String>, List<Column>> previousKeys = previous.getTables()
-                .collect(Collectors.toMap(table -> List.of(table.keyspace(), table.name()), Table::getPartitionKey));
-        boolean hasKeyChange = getTables()
-                .anyMatch(table ->
-                        !table.getPartitionKey().equals(previousKeys.get(List.of(table.keyspace(), table.name())))
-                                && history.hadOtherPartitionKey(table));
-        return hasKeyChange
-                ? new Schema(
-                        keyspaces,
-                        nextTableId,
-                        history,
-                        fenceVersion,
-                        inheritedHorizon,
-                        isRestoring,
-                        Math.max(keyChangeMillis, nowMillis))
-                : this;
+        KeyHistory extended = keyHistory.withFormerTables(previous.getTables()
+                .filter(former -> {
+                    Table table = findTable(former.keyspace(), former.name());
+                    return table == null
+                            || (!table.columns().equals(former.columns())
+                                    && !Set.copyOf(table.columns()).containsAll(former.columns()));
+                })
+                .toList());
+        boolean hasKeyChange = getTables().anyMatch(table -> {
+            Table former = previous.findTable(table.keyspace(), table.name());
+            return (former == null || !former.getPartitionKey().equals(table.getPartitionKey()))
+                    && history.hadOtherPartitionKey(table);
+        });
+        return withKeyHistory(hasKeyChange ? extended.withChangeAt(nowMillis) : extended);
+    }
+
+    /** Dates by {@code nowMillis} the changes of partition keys from before every node ran release 0.6.0, unless that is done already. */
+    public Schema withEarlierKeyChanges(long nowMillis) {
+        boolean hasUndatedChange = keyHistory.changeMillis() == 0
+                && !isRestoring
+                && history.formerColumns().stream().anyMatch(former -> {
+                    Table table = findTable(former.keyspace(), former.table());
+                    return table != null && former.changesPartitionKeyOf(table);
+                });
+        return hasUndatedChange ? withKeyHistory(keyHistory.withChangeAt(nowMillis)) : this;
+    }
+
+    public @Nullable Table findTable(String keyspaceName, String tableName) {
+        Keyspace keyspace = keyspaces.get(keyspaceName);
+        return keyspace == null ? null : keyspace.tables().get(tableName);
+    }
+
+    private Schema withKeyHistory(KeyHistory newKeyHistory) {
+        return new Schema(keyspaces, nextTableId, history, fenceVersion, inheritedHorizon, isRestoring, newKeyHistory);
     }
 
     public Schema withRestoreFinished() {
-        return new Schema(keyspaces, nextTableId, history, fenceVersion, inheritedHorizon, false, keyChangeMillis);
+        return new Schema(keyspaces, nextTableId, history, fenceVersion, inheritedHorizon, false, keyHistory);
     }
 
     public Schema withKeyspace(Keyspace keyspace) {
@@ -178,6 +197,6 @@ public record Schema(
                 fenceVersion,
                 inheritedHorizon,
                 isRestoring,
-                keyChangeMillis);
+                keyHistory);
     }
 }

@@ -64,7 +64,7 @@ public final class SchemaCodec implements StoredValue.Codec<Schema> {
                 .writeVarint(schema.nextTableId());
         writeHistory(schema.history(), writer);
         InheritedHorizon horizon = schema.inheritedHorizon();
-        boolean hasKeyChange = schema.keyChangeMillis() != 0;
+        boolean hasKeyChange = !schema.keyHistory().equals(KeyHistory.EMPTY);
         if (!horizon.equals(InheritedHorizon.UNBOUNDED) || hasKeyChange) {
             writer.writeBytes(horizon.restored().encode())
                     .writeLong(horizon.unrecordedMillis())
@@ -73,7 +73,7 @@ public final class SchemaCodec implements StoredValue.Codec<Schema> {
                 writer.writeList(horizon.losses(), (target, each) -> each.write(target));
             }
             if (hasKeyChange) {
-                writer.writeLong(schema.keyChangeMillis());
+                writeKeyHistory(schema.keyHistory(), writer);
             }
         }
     }
@@ -90,6 +90,8 @@ public final class SchemaCodec implements StoredValue.Codec<Schema> {
         boolean isRestoring = reader.getRemaining() > 0 && reader.readBoolean();
         List<InheritedLoss> losses = reader.getRemaining() == 0 ? List.of() : reader.readList(InheritedLoss::read);
         long keyChangeMillis = reader.getRemaining() == 0 ? 0 : reader.readLong();
+        List<Table> formerTables =
+                reader.getRemaining() == 0 ? List.of() : reader.readList(input -> readTable(input, input.readString()));
         return new Schema(
                 keyspaces,
                 nextTableId,
@@ -97,7 +99,7 @@ public final class SchemaCodec implements StoredValue.Codec<Schema> {
                 fenceVersion,
                 horizon.withLosses(losses),
                 isRestoring,
-                keyChangeMillis);
+                new KeyHistory(keyChangeMillis, formerTables));
     }
 
     /** A former column is larger than a live one, so a DROP can grow the schema. */
@@ -105,6 +107,9 @@ public final class SchemaCodec implements StoredValue.Codec<Schema> {
     public int countExemptBytes(Schema schema) {
         ByteWriter writer = Writers.create(1024);
         writeHistory(schema.history(), writer);
+        if (!schema.keyHistory().equals(KeyHistory.EMPTY)) {
+            writeKeyHistory(schema.keyHistory(), writer);
+        }
         return writer.getLength() - schema.history().countPinnedBytes(schema.keyspaces());
     }
 
@@ -123,6 +128,22 @@ public final class SchemaCodec implements StoredValue.Codec<Schema> {
         ByteWriter writer = Writers.create(64);
         writeFormerColumn(former, writer);
         return writer.getLength();
+    }
+
+    static int countBytes(Table formerTable) {
+        ByteWriter writer = Writers.create(256);
+        writeFormerTable(formerTable, writer);
+        return writer.getLength();
+    }
+
+    private static void writeKeyHistory(KeyHistory history, ByteWriter writer) {
+        writer.writeLong(history.changeMillis())
+                .writeList(history.formerTables(), (target, each) -> writeFormerTable(each, target));
+    }
+
+    private static void writeFormerTable(Table table, ByteWriter writer) {
+        writer.writeString(table.keyspace());
+        writeTable(table, writer);
     }
 
     /** Releases up to 0.4.0 end the schema before the former columns, and ignore what follows. */

@@ -53,19 +53,7 @@ public record SchemaHistory(BitSet redefinedNames, List<FormerColumn> formerColu
 
     /** Whether a statement may have named another token under an earlier definition of {@code table}. */
     public boolean hadOtherPartitionKey(Table table) {
-        return mayBeRedefined(table)
-                && formerColumns.stream()
-                        .filter(former -> former.belongsTo(table))
-                        .map(FormerColumn::column)
-                        .anyMatch(former -> {
-                            Column current = table.findColumn(former.name());
-                            return current != null
-                                    && (former.kind() == Column.Kind.PARTITION_KEY
-                                            || current.kind() == Column.Kind.PARTITION_KEY)
-                                    && (former.kind() != current.kind()
-                                            || former.position() != current.position()
-                                            || !former.type().equals(current.type()));
-                        });
+        return mayBeRedefined(table) && formerColumns.stream().anyMatch(former -> former.changesPartitionKeyOf(table));
     }
 
     /** The former columns whose values a column of {@code table} could misread. */

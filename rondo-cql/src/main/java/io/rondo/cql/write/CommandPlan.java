@@ -75,7 +75,7 @@ public abstract sealed class CommandPlan implements Plan permits WritePlan, Tran
         Runnable submission = requestId != null && getSource().mayHaveChangedEvaluation()
                 ? new LegacyKeyLookup(execution, getLegacyPlans(), bound.tokens(), directSubmission)::lookUpNext
                 : directSubmission;
-        if (requestId != null && FormerKeyLookup.mayPrecedeKeyChange(requestId, execution.getSchema())) {
+        if (requestId != null && FormerKeyLookup.mayPrecedeKeyChange(requestId, execution) && !getFormerPlans(execution.getSchema()).isEmpty()) {
             new FormerKeyLookup(execution, submission).start(getFormerPlans(execution.getSchema()), bound.tokens());
         } else {
             submission.run();

@@ -1,5 +1,6 @@
 package io.rondo.cql.write;
 
+import io.rondo.cql.schema.Table;
 import io.rondo.cql.CqlException;
 import io.rondo.cql.command.RequestId;
 import io.rondo.cql.plan.Execution;
@@ -28,9 +29,12 @@ final class FormerKeyLookup {
         this.submission = submission;
     }
 
-    /** An ID is refused if it is further than its retention in the future. */
-    static boolean mayPrecedeKeyChange(RequestId id, Schema schema) {
-        return schema.keyChangeMillis() != 0 && id.getMillis() <= schema.keyChangeMillis() + RequestId.RETENTION_MILLIS;
+    /** An ID is refused if it is further than its retention in the future. Release 0.4.0 has no command for a lookup. */
+    static boolean mayPrecedeKeyChange(RequestId id, Execution execution) {
+        long changeMillis = execution.getSchema().keyHistory().changeMillis();
+        return changeMillis == 0
+                ? execution.isUpgradeComplete()
+                : id.getMillis() <= changeMillis + RequestId.RETENTION_MILLIS;
     }
 
     /** The plans of {@code source} under the earlier definitions for which it is valid. Empty unless a partition key has changed. */
@@ -44,12 +48,19 @@ final class FormerKeyLookup {
         List<CommandPlan> plans = new ArrayList<>();
         for (Schema candidate : FormerSchemas.findCandidates(schema, tableNames)) {
             try {
-                plans.add(source.planner().apply(candidate));
+                if (source.tables().stream().anyMatch(table -> hasOtherPartitionKey(candidate, table))) {
+                    plans.add(source.planner().apply(candidate));
+                }
             } catch (CqlException e) {
                 e.throwUnlessValidationError();
             }
         }
         return plans;
+    }
+
+    private static boolean hasOtherPartitionKey(Schema candidate, Table table) {
+        Table former = candidate.findTable(table.keyspace(), table.name());
+        return former != null && !former.getPartitionKey().equals(table.getPartitionKey());
     }
 
     /** @param currentTokens those in which the submission finds an outcome by itself */

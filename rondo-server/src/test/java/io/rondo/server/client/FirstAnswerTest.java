@@ -1,5 +1,6 @@
 package io.rondo.server.client;
 
+import io.rondo.cql.request.RequestProcessor;
 import static io.rondo.server.client.NativeProtocolTest.assertError;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -170,6 +171,32 @@ class FirstAnswerTest {
             // gocql prepares on each node before its first EXECUTE there.
             Message response = gocql.call(update);
 
+            assertThat(response).isInstanceOf(Prepared.class);
+            byte[] preparedId = ((Prepared) response).preparedQueryId;
+            assertThat(gocql.call(new Execute(preparedId, execute.options))).isInstanceOf(Result.class);
+            assertError(
+                    gocql.call(createExecute(preparedId, Values.ofUuid(Uuids.timeBased()))),
+                    ErrorCode.INVALID,
+                    "Undefined column name v");
+            assertError(
+                    gocql.call(new Prepare("UPDATE ks.w USING REQUEST_ID ? SET x = 1 WHERE k = 1 AND c = 1")),
+                    ErrorCode.INVALID,
+                    "Undefined column name x");
+            assertError(gocql.call(new Prepare("SELECT v FROM ks.w")), ErrorCode.INVALID, "Undefined column name v");
+            assertError(gocql.call(new Prepare("DELETE FROM w WHERE k = 1")), ErrorCode.INVALID, "keyspace");
+            assertError(gocql.call(new Prepare("UPDATE ks.w")), ErrorCode.SYNTAX_ERROR, "");
+        }
+    }
+
+    @Test
+    void gocqlCanResendWithAPayloadToANodeWhereItNeverPreparedTheStatement() throws IOException {
+        assertThat(client.query(REQUESTS.getFirst(), Uuids.timeBased())).isInstanceOf(Result.class);
+        try (RawClient gocql = new RawClient(cluster.nodes.getLast().address)) {
+            gocql.call(new Startup(Map.of("DRIVER_NAME", "gocql")));
+            assertThat(gocql.query("ALTER TABLE ks.w DROP v")).isInstanceOf(Result.class);
+
+            Message response = gocql.call(new Prepare(REQUESTS.getFirst()));
+
             KnownBug.expectFailure("W18", () -> assertThat(response).isInstanceOf(Prepared.class));
         }
     }
@@ -223,7 +250,15 @@ class FirstAnswerTest {
 
         Object repeated = describeResult(client.query(REQUESTS.get(1), id));
 
-        KnownBug.expectFailure("W18", () -> assertThat(repeated).isEqualTo(answer));
+        assertThat(repeated).isEqualTo(answer);
+        RequestProcessor processor = cluster.nodes.getFirst().processor;
+        assertThat(processor.getSchema().keyHistory().changeMillis()).isZero();
+
+        cluster.supportsRelease06 = true;
+        processor.recordUpgrade().join();
+
+        assertThat(processor.getSchema().keyHistory().changeMillis()).isPositive();
+        assertThat(describeResult(client.query(REQUESTS.get(1), id))).isEqualTo(answer);
     }
 
     @Test

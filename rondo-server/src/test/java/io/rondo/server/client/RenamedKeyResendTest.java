@@ -1,5 +1,7 @@
 package io.rondo.server.client;
 
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.datastax.oss.driver.api.core.uuid.Uuids;
@@ -28,13 +30,25 @@ class RenamedKeyResendTest {
 
     @Test
     void resendAfterSeveralRecreationsAppliesNothing() throws Exception {
-        String recreate = "DROP TABLE IF EXISTS ks.w; CREATE TABLE ks.w (a int, b int, v int, PRIMARY KEY (%s))";
-        int rowCount = countRowsAfterResend(
-                recreate.formatted("a, v") + ";" + recreate.formatted("(b, a)"),
-                "(a, b, v) VALUES (1, 2, 3)",
-                recreate.formatted("b") + ";" + recreate.formatted("a, b"));
+        assertThat(countRowsAfterRecreations("")).isZero();
+    }
+
+    @Test
+    void resendAppliesNothingAfterItsDefinitionWasEvicted() throws Exception {
+        String columns = IntStream.range(0, 1000).mapToObj(", c%040d int"::formatted).collect(Collectors.joining());
+
+        int rowCount = countRowsAfterRecreations(
+                (";CREATE TABLE ks.wide (k int PRIMARY KEY" + columns + "); DROP TABLE ks.wide").repeat(5));
 
         KnownBug.expectFailure("W18", () -> assertThat(rowCount).isZero());
+    }
+
+    private static int countRowsAfterRecreations(String laterChanges) throws Exception {
+        String recreate = "DROP TABLE IF EXISTS ks.w; CREATE TABLE ks.w (a int, b int, v int, PRIMARY KEY (%s))";
+        return countRowsAfterResend(
+                recreate.formatted("a, v") + ";" + recreate.formatted("(b, a)"),
+                "(a, b, v) VALUES (1, 2, 3)",
+                recreate.formatted("b") + ";" + recreate.formatted("a, b") + laterChanges);
     }
 
     @Test
