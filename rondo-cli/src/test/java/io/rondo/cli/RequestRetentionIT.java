@@ -149,13 +149,14 @@ class RequestRetentionIT {
                             SimpleStatement.newInstance("JSON ?", "{\"k\": 1, \"id\": \"1-2-3-4-5\"}"),
                             SimpleStatement.newInstance("(k, day) VALUES (2, from_json(?))", "\"15-01-27\""),
                             SimpleStatement.newInstance("(k, day) VALUES (3, to_date(?))", 0L),
-                            SimpleStatement.newInstance("(k, b) VALUES (4, counter_as_blob((bigint) 1))"))
+                            SimpleStatement.newInstance("(k, b) VALUES (4, counter_as_blob((bigint) 1))"),
+                            SimpleStatement.newInstance("(k, b) VALUES (6, counter_as_blob((25)))"))
                     .map(values -> values.setQuery("INSERT INTO game.events " + values.getQuery()
                             + " IF NOT EXISTS USING REQUEST_ID " + Uuids.timeBased()))
                     .toList();
             List<String> answers = new ArrayList<>();
-            String refusedInsert = "INSERT INTO game.events (k, b) VALUES (5, counter_as_blob((25))) USING REQUEST_ID "
-                    + Uuids.timeBased();
+            String refusedInsert =
+                    "INSERT INTO game.events JSON '{\"k\": true, \"k\": 5}' USING REQUEST_ID " + Uuids.timeBased();
             try (CqlSession session = cluster.connect(1)) {
                 createWallets(session);
                 session.execute("CREATE TABLE game.days (day date PRIMARY KEY)");

@@ -2,7 +2,7 @@ package io.rondo.cql;
 
 import java.util.function.Supplier;
 
-/** Scopes in which terms compile and evaluate as in an earlier release. They give the token at which it stored a request's outcome. */
+/** Scopes in which terms compile and evaluate as in an earlier release. They show whether it accepts a request, and at which token it stores the outcome. */
 public enum LegacyEvaluation {
     RELEASE_04,
     RELEASE_05;

@@ -1,6 +1,5 @@
 package io.rondo.cql.request;
 
-import io.rondo.cql.schema.KeyHistory;
 import com.datastax.oss.protocol.internal.ProtocolConstants.SchemaChangeTarget;
 import com.datastax.oss.protocol.internal.ProtocolConstants.SchemaChangeType;
 import com.datastax.oss.protocol.internal.response.event.SchemaChangeEvent;
@@ -12,6 +11,7 @@ import io.rondo.cql.ddl.SchemaDiff;
 import io.rondo.cql.ddl.SchemaEditor;
 import io.rondo.cql.plan.Result;
 import io.rondo.cql.priority.Costs;
+import io.rondo.cql.schema.KeyHistory;
 import io.rondo.cql.schema.Keyspace;
 import io.rondo.cql.schema.Schema;
 import io.rondo.cql.schema.SchemaScope;

@@ -6,7 +6,6 @@ import io.rondo.cql.type.UserType;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -55,7 +54,13 @@ public record Schema(
         tablesByKeyspace.forEach((name, keyspaceTables) ->
                 keyspaces.put(name, new Keyspace(name, typesByKeyspace.getOrDefault(name, Map.of()), keyspaceTables)));
         return new Schema(
-                keyspaces, EMPTY.nextTableId, EMPTY.history, EMPTY.fenceVersion, EMPTY.inheritedHorizon, false, KeyHistory.EMPTY);
+                keyspaces,
+                EMPTY.nextTableId,
+                EMPTY.history,
+                EMPTY.fenceVersion,
+                EMPTY.inheritedHorizon,
+                false,
+                KeyHistory.EMPTY);
     }
 
     public Stream<Table> getTables() {
@@ -102,14 +107,7 @@ public record Schema(
 
     /** This schema for a new cluster, whose register versions start again, so it has no fence. */
     public Schema toRestored(InheritedHorizon restoredHorizon, boolean lacksRows) {
-        return new Schema(
-                        keyspaces,
-                        nextTableId,
-                        history,
-                        EMPTY.fenceVersion,
-                        restoredHorizon,
-                        lacksRows,
-                        keyHistory)
+        return new Schema(keyspaces, nextTableId, history, EMPTY.fenceVersion, restoredHorizon, lacksRows, keyHistory)
                 .withTableIdGeneration(0);
     }
 

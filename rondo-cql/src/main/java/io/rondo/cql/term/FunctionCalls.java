@@ -253,10 +253,10 @@ final class FunctionCalls {
         Term argument = call.arguments().getFirst() instanceof Expression.Literal
                 ? compileTypedArgument(NativeType.COUNTER)
                 : compileArgument(NativeType.COUNTER);
-        checkArgumentType(
-                argument,
-                argument.type() == NativeType.COUNTER
-                        || (argument.type() == NativeType.BIGINT && LegacyValidation.tryAcceptInput()));
+        if (argument.type() != NativeType.COUNTER && LegacyValidation.tryAcceptInput()) {
+            return compileTypedArgument(NativeType.COUNTER);
+        }
+        checkArgumentType(argument, argument.type() == NativeType.COUNTER);
         return argument;
     }
 

@@ -164,13 +164,17 @@ public final class Literals {
         if (SHORT_YEAR.matcher(text).lookingAt() && !LegacyValidation.tryAcceptInput()) {
             throw new IllegalArgumentException(text);
         }
-        return text.startsWith("+") ? LocalDate.parse(text) : LocalDate.parse(text, DATE);
+        return text.startsWith("+") && !LegacyEvaluation.isAnyActive()
+                ? LocalDate.parse(text)
+                : LocalDate.parse(text, DATE);
     }
 
     private static LocalTime parseTime(String text) {
         boolean hasSeconds = text.indexOf(':') != text.lastIndexOf(':');
         return LocalTime.parse(
-                hasSeconds ? SINGLE_DIGIT_TIME_FIELD.matcher(text).replaceAll("0") : text);
+                hasSeconds && !LegacyEvaluation.isAnyActive()
+                        ? SINGLE_DIGIT_TIME_FIELD.matcher(text).replaceAll("0")
+                        : text);
     }
 
     /** A timestamp without a zone is in UTC, so that it means the same on every node. */

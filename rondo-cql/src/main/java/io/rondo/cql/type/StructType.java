@@ -2,6 +2,7 @@ package io.rondo.cql.type;
 
 import static io.rondo.cql.CqlException.invalid;
 
+import io.rondo.cql.LegacyEvaluation;
 import io.rondo.cql.UnknownNameException;
 import io.rondo.cql.bytes.Writers;
 import io.rondo.protocol.bytes.ByteReader;
@@ -75,7 +76,9 @@ public sealed interface StructType extends DataType permits TupleType, UserType 
         for (int index = 0; index < fields.size(); index++) {
             byte[] field = fields.get(index);
             if (field != null) {
-                fields.set(index, getFieldType(index).normalizeNullable(field));
+                DataType type = getFieldType(index);
+                boolean isRefusedIfEmpty = field.length == 0 && LegacyEvaluation.isAnyActive();
+                fields.set(index, isRefusedIfEmpty ? type.normalize(field) : type.normalizeNullable(field));
                 isChanged |= !Arrays.equals(field, fields.get(index));
             }
         }

@@ -59,6 +59,9 @@ public abstract sealed class CommandPlan implements Plan permits WritePlan, Tran
             return;
         }
         RequestId requestId = getSubmitter().bindRequestId(execution);
+        if (requestId != null && !execution.supportsRelease06() && LegacyInputCheck.mayHaveNewInput(getSource())) {
+            LegacyInputCheck.checkInput(execution, getLegacyPlans());
+        }
         byte[] context = requestId != null && returnsRows() && execution.supportsRelease06()
                 ? new ResultContext(getEncodedDefinitions(), volatileValues.getValues()).encode()
                 : null;
@@ -75,7 +78,9 @@ public abstract sealed class CommandPlan implements Plan permits WritePlan, Tran
         Runnable submission = requestId != null && getSource().mayHaveChangedEvaluation()
                 ? new LegacyKeyLookup(execution, getLegacyPlans(), bound.tokens(), directSubmission)::lookUpNext
                 : directSubmission;
-        if (requestId != null && FormerKeyLookup.mayPrecedeKeyChange(requestId, execution) && !getFormerPlans(execution.getSchema()).isEmpty()) {
+        if (requestId != null
+                && FormerKeyLookup.mayPrecedeKeyChange(requestId, execution)
+                && !getFormerPlans(execution.getSchema()).isEmpty()) {
             new FormerKeyLookup(execution, submission).start(getFormerPlans(execution.getSchema()), bound.tokens());
         } else {
             submission.run();
@@ -156,7 +161,7 @@ public abstract sealed class CommandPlan implements Plan permits WritePlan, Tran
     }
 
     /** After a reported error, a term has a placeholder value, which a later check may refuse. The reported error then stands. */
-    private BoundWrite bindOrReport(Execution execution, VolatileValues volatileValues) {
+    final BoundWrite bindOrReport(Execution execution, VolatileValues volatileValues) {
         ProgramBuilder builder = ProgramBuilder.take(execution);
         try {
             return bind(execution, builder, volatileValues);

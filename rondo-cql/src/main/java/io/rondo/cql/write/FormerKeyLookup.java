@@ -1,11 +1,11 @@
 package io.rondo.cql.write;
 
-import io.rondo.cql.schema.Table;
 import io.rondo.cql.CqlException;
 import io.rondo.cql.command.RequestId;
 import io.rondo.cql.plan.Execution;
 import io.rondo.cql.schema.FormerSchemas;
 import io.rondo.cql.schema.Schema;
+import io.rondo.cql.schema.Table;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayDeque;

@@ -1,6 +1,5 @@
 package io.rondo.server.client;
 
-import io.rondo.cql.request.RequestProcessor;
 import static io.rondo.server.client.NativeProtocolTest.assertError;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -19,6 +18,7 @@ import com.datastax.oss.protocol.internal.request.query.QueryOptions;
 import com.datastax.oss.protocol.internal.response.Result;
 import com.datastax.oss.protocol.internal.response.result.Prepared;
 import com.datastax.oss.protocol.internal.response.result.Rows;
+import io.rondo.cql.request.RequestProcessor;
 import io.rondo.cql.type.Values;
 import io.rondo.testing.KnownBug;
 import java.io.IOException;

@@ -1,7 +1,5 @@
 package io.rondo.server.client;
 
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.datastax.oss.driver.api.core.uuid.Uuids;
@@ -11,6 +9,8 @@ import io.rondo.testing.KnownBug;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -35,7 +35,8 @@ class RenamedKeyResendTest {
 
     @Test
     void resendAppliesNothingAfterItsDefinitionWasEvicted() throws Exception {
-        String columns = IntStream.range(0, 1000).mapToObj(", c%040d int"::formatted).collect(Collectors.joining());
+        String columns =
+                IntStream.range(0, 1000).mapToObj(", c%040d int"::formatted).collect(Collectors.joining());
 
         int rowCount = countRowsAfterRecreations(
                 (";CREATE TABLE ks.wide (k int PRIMARY KEY" + columns + "); DROP TABLE ks.wide").repeat(5));
