@@ -231,6 +231,8 @@ class ShellIT {
             id,name,born/1,a,/2,b,45293     | line 3: column born: the number 45293 is ambiguous
             id,name,born/1,a,/,b,           | line 3: the primary key column id is empty
             id,name,born/1,a,/2,b,,c        | line 3: expected 3 fields, but found 4
+            id,born,name/1,,a/2,,b,         | line 3: expected 3 fields, but found 4
+            id,born,name,/1,,a,/2,,b,,      | line 3: expected 3 fields, but found 5
             id,name,born/1,a,/2,"b,         | line 3:
             id,name/1,a/2,b\\\\c            | line 3: a backslash may be text or an escape
             id,name/"1","b\\\\c"/2,a        | line 2: a backslash may be text or an escape

@@ -1,6 +1,5 @@
 package io.rondo.cli.shell;
 
-import com.datastax.oss.driver.api.core.cql.ColumnDefinitions;
 import com.datastax.oss.driver.api.core.cql.Row;
 import com.datastax.oss.driver.api.core.type.DataType;
 import com.datastax.oss.protocol.internal.util.Bytes;
@@ -11,9 +10,7 @@ import io.rondo.cql.type.NativeType;
 import io.rondo.cql.type.ValueText;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
-import java.util.List;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The text form of a column's values: scalars without quotes, and collections, tuples and user types as CQL literals. */
@@ -33,12 +30,6 @@ final class CellText {
         this.isPrimaryKey = isPrimaryKey;
         this.type = type;
         scalarType = LiteralEncoder.findScalarType(type);
-    }
-
-    static List<CellText> forColumns(ColumnDefinitions columns) {
-        return IntStream.range(0, columns.size())
-                .mapToObj(index -> new CellText(columns.get(index).getType()))
-                .toList();
     }
 
     boolean isText() {

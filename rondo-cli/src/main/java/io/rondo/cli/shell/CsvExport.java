@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.datastax.oss.driver.api.core.CqlIdentifier;
 import com.datastax.oss.driver.api.core.CqlSession;
+import com.datastax.oss.driver.api.core.cql.ColumnDefinition;
 import com.datastax.oss.driver.api.core.cql.ResultSet;
 import com.datastax.oss.driver.api.core.cql.Row;
 import com.datastax.oss.driver.api.core.metadata.schema.ColumnMetadata;
@@ -97,13 +98,13 @@ final class CsvExport {
         Set<CqlIdentifier> keyNames = target.table().getPartitionKey().stream()
                 .map(ColumnMetadata::getName)
                 .collect(Collectors.toSet());
-        List<CellText> cells = StreamSupport.stream(rows.getColumnDefinitions().spliterator(), false)
-                .map(column -> new CellText(column.getType(), keyNames.contains(column.getName())))
-                .toList();
         for (Row row : rows) {
-            for (int index = 0; index < cells.size(); index++) {
-                String text = cells.get(index).formatForExport(row.getBytesUnsafe(index));
-                printer.print(text != null && cells.get(index).isText() ? escapeFormula(text) : text);
+            for (int index = 0; index < row.size(); index++) {
+                // A schema change can give a later page other types.
+                ColumnDefinition column = row.getColumnDefinitions().get(index);
+                CellText cell = new CellText(column.getType(), keyNames.contains(column.getName()));
+                String text = cell.formatForExport(row.getBytesUnsafe(index));
+                printer.print(text != null && cell.isText() ? escapeFormula(text) : text);
             }
             printer.println();
             progress.addRow();

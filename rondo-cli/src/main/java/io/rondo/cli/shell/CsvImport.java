@@ -1,7 +1,5 @@
 package io.rondo.cli.shell;
 
-import static java.util.Objects.requireNonNull;
-
 import com.datastax.oss.driver.api.core.CqlSession;
 import com.datastax.oss.driver.api.core.cql.BoundStatement;
 import com.datastax.oss.driver.api.core.cql.BoundStatementBuilder;
@@ -17,20 +15,13 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** {@code COPY FROM}. It checks the whole file before it writes, and of rows with one primary key the last wins. */
 final class CsvImport {
-    private static final int MAX_PENDING_WRITES = 256;
-    /** A node refuses a large write that has waited behind others for a second. */
-    private static final int MAX_PENDING_BYTES = 4 << 20;
-
     private final CqlSession session;
     private final CopyOptions options;
     private final CopyTarget target;
@@ -38,14 +29,7 @@ final class CsvImport {
     private final PrintWriter messages;
     private final Map<List<ColumnMetadata>, PreparedStatement> inserts = new HashMap<>();
 
-    /** By ordering key, oldest first. Writes with one key run one at a time. */
-    private final LinkedHashMap<List<Object>, PendingWrite> pendingWrites = new LinkedHashMap<>();
-
-    private long pendingBytes;
-
     private record Insert(BoundStatement statement, List<Object> orderingKey, long lineNumber) {}
-
-    private record PendingWrite(CompletableFuture<?> result, long lineNumber, int byteCount) {}
 
     CsvImport(CqlSession session, CopyStatement statement, PrintWriter messages) {
         this.session = session;
@@ -66,11 +50,12 @@ final class CsvImport {
         CopyProgress checked = new CopyProgress("Checked", messages);
         readInserts(_ -> checked.addRow());
         CopyProgress imported = new CopyProgress("Imported", messages);
-        readInserts(insert -> {
-            startWrite(insert);
-            imported.addRow();
-        });
-        pendingWrites.values().forEach(this::awaitWrite);
+        try (ImportWriter writer = new ImportWriter(session, file)) {
+            readInserts(insert -> {
+                writer.startWrite(insert.statement(), insert.orderingKey(), insert.lineNumber());
+                imported.addRow();
+            });
+        }
         imported.report();
     }
 
@@ -128,40 +113,5 @@ final class CsvImport {
                 .formatted(target.formatTableName(), CopyTarget.formatNames(columns), markers));
         CopyTarget.checkColumns(columns, insert.getVariableDefinitions());
         return insert;
-    }
-
-    private void startWrite(Insert insert) {
-        PendingWrite conflicting = pendingWrites.remove(insert.orderingKey());
-        if (conflicting != null) {
-            awaitWrite(conflicting);
-        }
-        while (pendingWrites.size() == MAX_PENDING_WRITES || pendingBytes >= MAX_PENDING_BYTES) {
-            awaitWrite(pendingWrites.pollFirstEntry().getValue());
-        }
-        int byteCount = insert.statement().getValues().stream()
-                .mapToInt(value -> value == null ? 0 : value.remaining())
-                .sum();
-        pendingBytes += byteCount;
-        pendingWrites.put(
-                insert.orderingKey(),
-                new PendingWrite(
-                        session.executeAsync(insert.statement()).toCompletableFuture(),
-                        insert.lineNumber(),
-                        byteCount));
-    }
-
-    private void awaitWrite(PendingWrite write) {
-        try {
-            write.result().join();
-            pendingBytes -= write.byteCount();
-        } catch (CompletionException e) {
-            throw new CommandException(
-                    "%s, line %d: %s. The file is partly imported; importing it again is safe"
-                            .formatted(
-                                    file,
-                                    write.lineNumber(),
-                                    requireNonNull(e.getCause()).getMessage()),
-                    e);
-        }
     }
 }

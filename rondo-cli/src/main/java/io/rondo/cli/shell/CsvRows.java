@@ -46,6 +46,7 @@ final class CsvRows implements AutoCloseable {
     /** The text of each column's heading, as a repeated header would have it. */
     private final List<String> headings = new ArrayList<>();
 
+    private int headerFieldCount;
     private long lineNumber = 1;
 
     /** Whether the last record read has the quoting of an export, which marks it as literal data. */
@@ -79,6 +80,7 @@ final class CsvRows implements AutoCloseable {
                 throw createError(
                         "a space follows each delimiter and would become part of text values; add WITH TRIM = true");
             }
+            headerFieldCount = header.size();
             for (int index = 0; index < header.size(); index++) {
                 if (!isEmpty(header.get(index))) {
                     addColumn(findColumn(unescapeFormula(header.get(index))), index, header.get(index));
@@ -103,10 +105,7 @@ final class CsvRows implements AutoCloseable {
         if (record == null) {
             return null;
         }
-        if (record.size() <= fieldIndexes.getLast() || (record.size() > columns.size() && hasUnexpectedField(record))) {
-            throw createError("expected " + (fieldIndexes.getLast() + 1) + " fields, but found " + record.size() + "; "
-                    + LAYOUT_HINT);
-        }
+        checkFieldCount(record);
         if (!isQuoted && headings.equals(fieldIndexes.stream().map(record::get).toList())) {
             throw createError("this row is a header; remove it, see the option HEADER, or quote it if it is data");
         }
@@ -250,6 +249,19 @@ final class CsvRows implements AutoCloseable {
         cells.add(new CellText(column.getType(), target.table().getPrimaryKey().contains(column)));
         fieldIndexes.add(fieldIndex);
         headings.add(heading);
+    }
+
+    /** An unquoted delimiter shifts the later values, so even an empty last field needs one in the header. */
+    private void checkFieldCount(CSVRecord record) {
+        int expectedCount = fieldIndexes.getLast() + 1;
+        if ((record.size() != expectedCount && record.size() != headerFieldCount)
+                || (record.size() > columns.size() && hasUnexpectedField(record))) {
+            String advice = record.size() > expectedCount
+                    ? "quote values that contain the delimiter, remove trailing delimiters, or "
+                    : "";
+            throw createError(
+                    "expected " + expectedCount + " fields, but found " + record.size() + "; " + advice + LAYOUT_HINT);
+        }
     }
 
     private boolean hasUnexpectedField(CSVRecord record) {

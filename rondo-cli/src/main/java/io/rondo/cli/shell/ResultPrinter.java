@@ -10,12 +10,12 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.rondo.cli.CommandException;
 import io.rondo.cli.Table;
 import java.io.PrintWriter;
-import java.util.Iterator;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Prints rows as tables or as JSON lines, holding a bounded number of them in memory. */
 final class ResultPrinter {
@@ -42,13 +42,9 @@ final class ResultPrinter {
 
     void print(ResultSet result, boolean isDescription) {
         ColumnDefinitions columns = result.getColumnDefinitions();
-        List<CellText> cells = CellText.forColumns(columns);
-        String[] names = IntStream.range(0, columns.size())
-                .mapToObj(index -> columns.get(index).getName().asInternal())
-                .toArray(String[]::new);
         if (printsJson) {
             for (Row row : result) {
-                output.println(toJson(row, names, cells));
+                output.println(toJson(row));
                 checkOutput();
             }
         } else if (isDescription && columns.contains("create_statement")) {
@@ -60,10 +56,7 @@ final class ResultPrinter {
                 output.println();
             }
         } else if (columns.size() > 0) {
-            printTables(
-                    result.iterator(),
-                    Stream.of(names).map(ResultPrinter::escapeControls).toArray(String[]::new),
-                    cells);
+            printTables(result);
         }
         checkOutput();
     }
@@ -75,34 +68,59 @@ final class ResultPrinter {
         }
     }
 
-    private void printTables(Iterator<Row> rows, String[] names, List<CellText> cells) {
+    /** A schema change can give a later page other columns, which start a new table. */
+    private void printTables(ResultSet result) {
+        List<String> names = getNames(result.getColumnDefinitions());
+        List<Row> rows = new ArrayList<>();
         long rowCount = 0;
-        do {
-            Table table = new Table(names);
-            for (int tableRowCount = 0; tableRowCount < ROWS_PER_TABLE && rows.hasNext(); tableRowCount++, rowCount++) {
-                Row row = rows.next();
-                table.addRow(IntStream.range(0, names.length)
-                        .mapToObj(index ->
-                                escapeControls(String.valueOf(cells.get(index).format(row, index))))
-                        .toArray());
+        for (Row row : result) {
+            List<String> rowNames = getNames(row.getColumnDefinitions());
+            if (rows.size() == ROWS_PER_TABLE || (!rows.isEmpty() && !rowNames.equals(names))) {
+                printTable(names, rows);
+                rows.clear();
             }
-            table.print(output);
-            output.println();
-            checkOutput();
-        } while (rows.hasNext());
+            names = rowNames;
+            rows.add(row);
+            rowCount++;
+        }
+        printTable(names, rows);
         output.println("(" + rowCount + (rowCount == 1 ? " row)" : " rows)"));
     }
 
-    private static ObjectNode toJson(Row row, String[] names, List<CellText> cells) {
+    private void printTable(List<String> names, List<Row> rows) {
+        Table table =
+                new Table(names.stream().map(ResultPrinter::escapeControls).toArray(String[]::new));
+        for (Row row : rows) {
+            table.addRow(IntStream.range(0, names.size())
+                    .mapToObj(index -> escapeControls(String.valueOf(formatCell(row, index))))
+                    .toArray());
+        }
+        table.print(output);
+        output.println();
+        checkOutput();
+    }
+
+    private static ObjectNode toJson(Row row) {
+        List<String> names = getNames(row.getColumnDefinitions());
         ObjectNode object = JsonNodeFactory.instance.objectNode();
-        for (int index = 0; index < names.length; index++) {
+        for (int index = 0; index < names.size(); index++) {
             Object value = row.getObject(index);
             if (value instanceof Number || value instanceof Boolean) {
-                object.putPOJO(names[index], value);
+                object.putPOJO(names.get(index), value);
             } else {
-                object.put(names[index], cells.get(index).format(row, index));
+                object.put(names.get(index), formatCell(row, index));
             }
         }
         return object;
+    }
+
+    private static List<String> getNames(ColumnDefinitions columns) {
+        return IntStream.range(0, columns.size())
+                .mapToObj(index -> columns.get(index).getName().asInternal())
+                .toList();
+    }
+
+    private static @Nullable String formatCell(Row row, int index) {
+        return new CellText(row.getType(index)).format(row, index);
     }
 }
