@@ -308,7 +308,7 @@ public final class AdminCommand {
         if (subject.isWaiting) {
             RingWatcher.waitUntilStable(
                     target.options.createClient(),
-                    target.getAddress(),
+                    List.of(target.getAddress()),
                     _ -> true,
                     spec.commandLine().getErr());
         }

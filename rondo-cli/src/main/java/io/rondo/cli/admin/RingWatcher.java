@@ -28,17 +28,17 @@ public final class RingWatcher {
     private String progress = "waiting for the ring to change";
     private long nextDetailNanos = System.nanoTime();
 
-    private RingWatcher(AdminClient client, Address node, Predicate<ClusterStatus> condition) {
+    private RingWatcher(AdminClient client, List<Address> nodes, Predicate<ClusterStatus> condition) {
         this.client = client;
         this.condition = condition;
-        candidates = new ArrayDeque<>(List.of(node));
+        candidates = new ArrayDeque<>(nodes);
     }
 
     /** Waits until the ring is stable and satisfies {@code condition}. Fails when no known node answers. */
     public static void waitUntilStable(
-            AdminClient client, Address node, Predicate<ClusterStatus> condition, PrintWriter output)
+            AdminClient client, List<Address> nodes, Predicate<ClusterStatus> condition, PrintWriter output)
             throws IOException, InterruptedException {
-        Poller.waitUntil(new RingWatcher(client, node, condition)::findUnmetCondition, TIMEOUT, output);
+        Poller.waitUntil(new RingWatcher(client, nodes, condition)::findUnmetCondition, TIMEOUT, output);
     }
 
     private Optional<String> findUnmetCondition() throws IOException, InterruptedException {

@@ -35,6 +35,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The node processes in a cluster directory. */
 final class LocalCluster {
@@ -185,8 +186,7 @@ final class LocalCluster {
         updateFaults(UnaryOperator.identity());
         start(added);
         waitUntil(added, status -> status.phase() == NodeStatus.Phase.SERVING, "join");
-        RingWatcher.waitUntilStable(
-                client, contact.getAdminAddress(), status -> listHosts(status).containsAll(getHosts(added)), progress);
+        waitUntilStable(contact.getAdminAddress(), status -> listHosts(status).containsAll(getHosts(added)));
         return added;
     }
 
@@ -204,8 +204,7 @@ final class LocalCluster {
             progress.println(
                     client.runOperation(contact, isDead ? "remove" : "decommission", new NodeRequest(node.host())));
         }
-        RingWatcher.waitUntilStable(
-                client, contact, status -> Collections.disjoint(listHosts(status), getHosts(nodes)), progress);
+        waitUntilStable(contact, status -> Collections.disjoint(listHosts(status), getHosts(nodes)));
         stop(nodes);
         saveLayout(layout.removeNodes(nodes.stream().map(LocalNode::number).toList()));
     }
@@ -245,6 +244,15 @@ final class LocalCluster {
 
     static List<String> getHosts(List<LocalNode> nodes) {
         return nodes.stream().map(LocalNode::host).toList();
+    }
+
+    /** {@code contact} may have failed since it was chosen. */
+    private void waitUntilStable(Address contact, Predicate<ClusterStatus> condition)
+            throws IOException, InterruptedException {
+        List<Address> addresses = Stream.concat(
+                        Stream.of(contact), getNodes().stream().map(LocalNode::getAdminAddress))
+                .toList();
+        RingWatcher.waitUntilStable(client, addresses, condition, progress);
     }
 
     private void waitUntilDown(Address contact, LocalNode node) throws IOException, InterruptedException {

@@ -2,6 +2,7 @@ package io.rondo.server.client;
 
 import com.datastax.oss.protocol.internal.Message;
 import com.datastax.oss.protocol.internal.ProtocolConstants;
+import com.datastax.oss.protocol.internal.request.Prepare;
 import com.datastax.oss.protocol.internal.response.AuthSuccess;
 import com.datastax.oss.protocol.internal.response.Event;
 import com.datastax.oss.protocol.internal.response.event.TopologyChangeEvent;
@@ -93,6 +94,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
     private final Session session = new Session(this);
     private final Handshake handshake;
     private final JavaDriverEventFilter javaDriverEventFilter = new JavaDriverEventFilter();
+    private final JavaDriverPrepareFilter javaDriverPrepareFilter = new JavaDriverPrepareFilter();
     private final FrameReader reader;
     private final PendingRequests pendingRequests;
     private final ResponseBacklog responseBacklog;
@@ -182,6 +184,9 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
     private void processFrame(int streamId, ByteBuf bytes, Session.Snapshot arrival) {
         try {
             RequestFrame frame = Frames.decode(bytes, handshake.usesCompression(), getMaxBodyLength());
+            if (frame.message() instanceof Prepare && handshake.isJavaDriver()) {
+                javaDriverPrepareFilter.addPrepare(streamId);
+            }
             Message response = handshake.answer(frame.message());
             if (response == null && isRefusedBySlowStart(frame)) {
                 response = ClientAdmission.REFUSAL;
@@ -389,7 +394,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
         }
         ByteBuf buffer = output == null ? channel.alloc().ioBuffer(outputCapacity) : output;
         output = buffer;
-        encodeFrame(streamId, response, warnings, buffer);
+        encodeFrame(streamId, javaDriverPrepareFilter.filterResponse(streamId, response), warnings, buffer);
         if (buffer.writerIndex() >= MAX_BATCHED_OUTPUT_BYTES) {
             writeOutput();
         }

@@ -280,6 +280,7 @@ class NativeProtocolTest {
             CompletableFuture.runAsync(() -> {}, node.loop).get();
 
             Execute execute = new Execute(id, QueryOptions.DEFAULT);
+            assertError(driver.call(new Prepare(SELECT)), ErrorCode.OVERLOADED, "nothing was applied");
             assertError(driver.call(execute), ErrorCode.UNAVAILABLE, "nothing was applied");
 
             // The loop finds the next request in its socket when it has sent the last result.
