@@ -13,7 +13,11 @@
   which is the most that always fit. It asks for 12 at a time, because older replicas answer with the rows. With two replicas of 0.5.0, an UPDATE of 64 rows of 12 MB
   got `Invalid` after 0.5 s, and `WriteTimeout` before. Test: `InputSizeCheckTest.fewLargeRowsAreMeasuredWhileEarlierReleasesRun`. Such writes take up to six more round trips.
 - **What remains.** Until the upgrade is complete, rows can grow after their measurement, and older coordinators do not measure. No new node can limit what an old one executes.
-  Afterwards, a write of 13 to 64 very large rows blocks its partitions until it is refused. Measuring those too would add a round trip to every such batch for good.
+  Afterwards, a write of 13 to 64 very large rows blocks its partitions until it is refused, if its coordinator has seen none of them since its start, or the measurement fails. Measuring all such writes would add a round trip to every batch of that size.
+
+**Writes of 13 to 64 rows, mostly fixed.** A node remembers the tokens on which it has applied or gathered more than 2 MiB (`LargeRowTokens`), and measures such a write first if it names one.
+On real nodes, 2 of 6 UPDATEs of 20 rows of 16 MB had timed out, and blocked a partition for up to 3.7 s. With the fix all got `Invalid`, and the first after a restart blocked for 1.1 s.
+Tests: `InputSizeCheckTest.fewRowsAreMeasuredOnceTheCoordinatorHasSeenThatTheyAreLarge` and `LargeInputScenarioTest.replicasAndCoordinatorsRememberTheTokensOfLargeRows`. It costs those writes up to six round trips.
 
 **Regression, fixed.** The window was always four tokens, so a request on 1,000 partitions took 250 round trips and timed out. A tester (a model) found it.
 It now takes 16: `LargeInputScenarioTest.commandWithManyTokensGathersThemInFewRoundTrips`.

@@ -219,7 +219,8 @@ final class Components {
                 state,
                 waits,
                 decisions,
-                host.largeInputLocks());
+                host.largeInputLocks(),
+                host.largeRowTokens());
         reader = new Reader(
                 self,
                 rowDamage,

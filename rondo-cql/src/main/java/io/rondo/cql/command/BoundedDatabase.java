@@ -41,6 +41,11 @@ public record BoundedDatabase(Database database, BooleanSupplier supportsRelease
     }
 
     @Override
+    public boolean hasSeenLargeRows(long[] tokens) {
+        return database.hasSeenLargeRows(tokens);
+    }
+
+    @Override
     public void read(List<Span> spans, Callback<ReadResult> callback) {
         database.read(spans, callback);
     }

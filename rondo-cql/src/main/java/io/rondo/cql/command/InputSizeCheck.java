@@ -42,12 +42,16 @@ public final class InputSizeCheck implements Callback<ReadResult> {
     private final Execution execution;
     private final List<Span> spans;
     private final Runnable continuation;
+    /** Whether the execution enforces the limit, so that a failed measurement need not fail the request. */
+    private final boolean isOptional;
+
     private final AtomicInteger pendingReadCount = new AtomicInteger();
     private final AtomicLong byteCount = new AtomicLong();
     private final AtomicReference<@Nullable Failure> failure = new AtomicReference<>();
     private int nextIndex;
 
-    private InputSizeCheck(Execution execution, List<Span> spans, Runnable continuation) {
+    private InputSizeCheck(Execution execution, List<Span> spans, Runnable continuation, boolean isOptional) {
+        this.isOptional = isOptional;
         this.execution = execution;
         this.spans = spans;
         this.continuation = continuation;
@@ -55,13 +59,22 @@ public final class InputSizeCheck implements Callback<ReadResult> {
 
     /** Runs {@code continuation} if the rows of {@code spans} are within the limit, and fails {@code execution} if not. */
     public static void run(Execution execution, List<Span> spans, Runnable continuation) {
-        new InputSizeCheck(execution, spans, continuation).startRound();
+        new InputSizeCheck(execution, spans, continuation, false).startRound();
     }
 
     /** Submits {@code command} if its rows are within the limit, and fails {@code execution} if not. */
     public static void submit(Execution execution, Command command, Callback<byte[]> callback) {
         if (isNeeded(command.getReads()) || (!execution.supportsRelease06() && mayExceedLimit(command.getReads()))) {
             run(execution, command.getReads(), () -> execution.getDatabase().submit(command, callback));
+        } else if (command.getReads().size() > MAX_ROWS_WITHIN_LIMIT / 2
+                && execution.getDatabase().hasSeenLargeRows(command.getTokens())
+                && mayExceedLimit(command.getReads())) {
+            new InputSizeCheck(
+                            execution,
+                            command.getReads(),
+                            () -> execution.getDatabase().submit(command, callback),
+                            true)
+                    .startRound();
         } else {
             execution.getDatabase().submit(command, callback);
         }
@@ -115,7 +128,7 @@ public final class InputSizeCheck implements Callback<ReadResult> {
     private void startRound() {
         int endIndex = Math.min(
                 spans.size(),
-                nextIndex < MAX_UNMEASURED_SPANS && !execution.supportsRelease06()
+                nextIndex < MAX_UNMEASURED_SPANS && (isOptional || !execution.supportsRelease06())
                         ? nextIndex + MAX_ROWS_WITHIN_LIMIT
                         : Math.max(MAX_UNMEASURED_SPANS, GROWTH_FACTOR * nextIndex));
         Map<Long, List<Span>> spansByToken = new HashMap<>();
@@ -138,9 +151,9 @@ public final class InputSizeCheck implements Callback<ReadResult> {
         Failure cause = failure.get();
         if (byteCount.get() > Limits.MAX_INPUT_BYTES) {
             execution.fail(createError());
-        } else if (cause != null) {
+        } else if (cause != null && !isOptional) {
             execution.fail(CqlException.ofWriteFailure(cause));
-        } else if (nextIndex < spans.size()) {
+        } else if (cause == null && nextIndex < spans.size()) {
             startRound();
         } else {
             continuation.run();

@@ -70,6 +70,32 @@ final class InputSizeCheckTest {
     }
 
     @Test
+    void fewRowsAreMeasuredOnceTheCoordinatorHasSeenThatTheyAreLarge() {
+        String update = "UPDATE documents SET flag = 1 WHERE id IN " + formatKeys(LARGE_ROW_COUNT);
+        writeRowsAboveTheInputLimit();
+        session.getDatabase().getCommands().clear();
+        session.assertInvalid(update, "above the limit");
+        KnownBug.expectFailure(
+                "K8", () -> assertThat(session.getDatabase().getCommands()).isEmpty());
+        session.getDatabase().getCommands().clear();
+        session.getDatabase().reportLargeRows();
+
+        session.assertInvalid(update, "that the request names");
+
+        assertThat(session.getDatabase().getCommands()).isEmpty();
+    }
+
+    @Test
+    void failureOfAnOptionalMeasurementDoesNotFailTheWrite() {
+        session.getDatabase().reportLargeRows();
+        session.getDatabase().setMaxReadRowCount(0);
+
+        session.run("UPDATE documents SET flag = 1 WHERE id IN " + formatKeys(13));
+
+        assertThat(session.getDatabase().getReadCount()).isPositive();
+    }
+
+    @Test
     void unmeasuredWriteHasAnInputLimit() {
         assertThat(getInputLimitOfAWrite()).isEqualTo(Limits.MAX_INPUT_BYTES);
 

@@ -53,6 +53,11 @@ public final class CheckedDatabase implements Database, Clock {
     private Failure failure;
     private Failure commandFailure;
     private boolean isNextCommandDropped;
+    private boolean hasSeenLargeRows;
+
+    public void reportLargeRows() {
+        hasSeenLargeRows = true;
+    }
 
     public void advanceSeconds(long seconds) {
         nowMicros += seconds * 1_000_000;
@@ -197,6 +202,11 @@ public final class CheckedDatabase implements Database, Clock {
             return;
         }
         callback.onSuccess(command.execute(new CheckedWorkspace(command), timestampMicros));
+    }
+
+    @Override
+    public boolean hasSeenLargeRows(long[] tokens) {
+        return hasSeenLargeRows;
     }
 
     @Override

@@ -13,4 +13,9 @@ public interface Database {
 
     /** Reads {@code spans} atomically. They lie in one token, or there is a single span, which lies in one range. */
     void read(List<Span> spans, Callback<ReadResult> callback);
+
+    /** A hint, which is false if this node has seen no row or input of megabytes on any of {@code tokens}. */
+    default boolean hasSeenLargeRows(long[] tokens) {
+        return false;
+    }
 }

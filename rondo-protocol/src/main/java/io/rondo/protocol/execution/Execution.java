@@ -211,7 +211,9 @@ final class Execution {
             return; // The answer to an earlier attempt.
         }
         inputs[index] = rows;
-        inputBytes += Row.countBytes(rows.rows());
+        long byteCount = Row.countBytes(rows.rows());
+        rowSource.recordSize(rows.token(), rows.isTooLarge() && !isOversized ? getRemainingBytes() : byteCount);
+        inputBytes += byteCount;
         if (!isOversized && (rows.isTooLarge() || getRemainingBytes() < 0)) {
             isOversized = true;
             releaseLease();

@@ -6,6 +6,7 @@ import io.rondo.protocol.api.CommandDecoder;
 import io.rondo.protocol.host.Cancellation;
 import io.rondo.protocol.host.LargeInputLocks;
 import io.rondo.protocol.host.LargeInputLocks.PolledLock;
+import io.rondo.protocol.host.LargeRowTokens;
 import io.rondo.protocol.message.CommandRows;
 import io.rondo.protocol.message.PreAccept;
 import io.rondo.protocol.message.ReadRows;
@@ -57,6 +58,9 @@ public final class RowSource {
 
     private static final int LOCKED_INPUT_DIVISOR = 4;
 
+    /** Gives 2 MiB by default. An unmeasured write of smaller rows is within its limit. */
+    private static final int LARGE_ROW_DIVISOR = 32;
+
     private final Identity self;
     private final RowDamage rowDamage;
     private final Settings settings;
@@ -68,6 +72,7 @@ public final class RowSource {
     private final DependencyWaits waits;
     private final DecisionSource decisions;
     final LargeInputLocks locks;
+    private final LargeRowTokens largeRowTokens;
     private final Set<RemoteRead> remoteReads = new HashSet<>();
     private final Long2ObjectMap<Map<TxnId, Prefetch>> prefetchesByToken = new Long2ObjectOpenHashMap<>();
 
@@ -85,7 +90,9 @@ public final class RowSource {
             ReplicaState state,
             DependencyWaits waits,
             DecisionSource decisions,
-            LargeInputLocks locks) {
+            LargeInputLocks locks,
+            LargeRowTokens largeRowTokens) {
+        this.largeRowTokens = largeRowTokens;
         this.locks = locks;
         this.self = self;
         this.rowDamage = rowDamage;
@@ -185,7 +192,17 @@ public final class RowSource {
         return waits.isAdvancing(token);
     }
 
+    /** Notes the size of a row of {@code token}, or of the rows that one command reads there. */
+    void recordSize(long token, long byteCount) {
+        if (byteCount > settings.maxInputBytes() / LARGE_ROW_DIVISOR) {
+            largeRowTokens.addToken(token);
+        }
+    }
+
     public void onApplied(Effect effect) {
+        for (int index = 0; index < effect.writes().size(); index++) {
+            recordSize(effect.token(), effect.writes().get(index).getValueBytes());
+        }
         Map<TxnId, Prefetch> prefetches = prefetchesByToken.isEmpty() ? null : prefetchesByToken.get(effect.token());
         if (prefetches != null) {
             prefetches.values().forEach(prefetch -> prefetch.addWrites(effect.writes()));

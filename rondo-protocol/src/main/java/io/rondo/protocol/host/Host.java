@@ -25,6 +25,7 @@ public record Host(
         RowStore rowStore,
         StreamingBudget streamingBudget,
         LargeInputLocks largeInputLocks,
+        LargeRowTokens largeRowTokens,
         CommandDecoder commandDecoder,
         TopologyRequests topologyRequests,
         LongSupplier schemaFence,

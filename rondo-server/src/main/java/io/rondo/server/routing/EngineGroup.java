@@ -9,6 +9,7 @@ import io.rondo.protocol.Settings;
 import io.rondo.protocol.api.CommandDecoder;
 import io.rondo.protocol.host.Host;
 import io.rondo.protocol.host.LargeInputLocks;
+import io.rondo.protocol.host.LargeRowTokens;
 import io.rondo.protocol.host.Network;
 import io.rondo.protocol.host.Observer;
 import io.rondo.protocol.host.StreamingBudget;
@@ -59,6 +60,7 @@ public final class EngineGroup implements EngineTransport.Receiver {
     private final List<EngineTransport> transports = new ArrayList<>();
     private final List<Engine> engines = new ArrayList<>();
     private final List<Inbox> inboxes = new ArrayList<>();
+    private final LargeRowTokens largeRowTokens = new LargeRowTokens();
 
     public EngineGroup(Environment environment, LocalMember member, ClusterState state) {
         loops = environment.loops();
@@ -84,6 +86,7 @@ public final class EngineGroup implements EngineTransport.Receiver {
                     environment.storage().getRowStore(index),
                     streamingBudget,
                     largeInputLocks,
+                    largeRowTokens,
                     environment.decoder(),
                     membership::requestTopology,
                     member.schemaFence()::getVersion,
@@ -92,6 +95,10 @@ public final class EngineGroup implements EngineTransport.Receiver {
             engines.add(new Engine(host, environment.settings(), state.topology()));
             inboxes.add(new Inbox(loops.get(index), engines.get(index), observations.getJournal(index)));
         }
+    }
+
+    LargeRowTokens getLargeRowTokens() {
+        return largeRowTokens;
     }
 
     /** Replays all journals in parallel, and starts the scrub, which compares up to one chunk per loop and interval. */

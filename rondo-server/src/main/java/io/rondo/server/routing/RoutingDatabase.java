@@ -70,6 +70,12 @@ public final class RoutingDatabase implements Database {
     }
 
     @Override
+    public boolean hasSeenLargeRows(long[] tokens) {
+        EngineGroup group = engines;
+        return group != null && group.getLargeRowTokens().containsAny(tokens);
+    }
+
+    @Override
     public void read(List<Span> spans, Callback<ReadResult> callback) {
         route(new RoutedRequest<>(RequestKind.READ, spans.getFirst().getFirstToken(), callback) {
             @Override

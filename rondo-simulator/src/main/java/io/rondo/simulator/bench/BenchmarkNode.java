@@ -12,6 +12,7 @@ import io.rondo.protocol.host.Clock;
 import io.rondo.protocol.host.Host;
 import io.rondo.protocol.host.Journal;
 import io.rondo.protocol.host.LargeInputLocks;
+import io.rondo.protocol.host.LargeRowTokens;
 import io.rondo.protocol.host.Network;
 import io.rondo.protocol.host.Observer;
 import io.rondo.protocol.host.RowFile;
@@ -70,6 +71,7 @@ final class BenchmarkNode implements Network, Journal, RowStore {
                 this,
                 StreamingBudget.create(Long.MAX_VALUE),
                 new LargeInputLocks(),
+                new LargeRowTokens(),
                 PlayerCommand::new,
                 (_, _) -> {},
                 () -> 0,

@@ -7,6 +7,7 @@ import io.rondo.protocol.bytes.ByteReader;
 import io.rondo.protocol.bytes.ByteWriter;
 import io.rondo.protocol.host.Host;
 import io.rondo.protocol.host.LargeInputLocks;
+import io.rondo.protocol.host.LargeRowTokens;
 import io.rondo.protocol.host.Network;
 import io.rondo.protocol.host.StreamingBudget;
 import io.rondo.protocol.message.Message;
@@ -40,6 +41,7 @@ public final class EngineLoop implements Replica, Network {
     private final ObservingJournal journal;
     private final TaskLoop tasks;
     private final Engine engine;
+    private final LargeRowTokens largeRowTokens = new LargeRowTokens();
     private final ByteWriter encodingBuffer = new ByteWriter();
 
     EngineLoop(
@@ -68,12 +70,17 @@ public final class EngineLoop implements Replica, Network {
                 new SimulatedRowStore(process, storage, loopIndex),
                 streamingBudget,
                 new LargeInputLocks(),
+                largeRowTokens,
                 context.commandDecoder(),
                 context.topologyRequests(),
                 process.getMachine()::getSchemaFence,
                 new EngineObserver(process, this));
         this.engine = new Engine(host, environment.parameters().settings(), topology);
         this.tasks = new TaskLoop(process, engine::poll);
+    }
+
+    public LargeRowTokens getLargeRowTokens() {
+        return largeRowTokens;
     }
 
     /** For inspection only; every input goes through {@link #execute}. */

@@ -46,6 +46,19 @@ class LargeInputScenarioTest {
     }
 
     @Test
+    void replicasAndCoordinatorsRememberTheTokensOfLargeRows() {
+        long[] tokens = {TOKEN_B};
+        assertThat(scenario.getLoop(4).getLargeRowTokens().containsAny(tokens)).isTrue();
+        assertThat(scenario.getLoop(1).getLargeRowTokens().containsAny(tokens)).isFalse();
+
+        submitBatch().forEach(scenario::awaitSuccess);
+
+        assertThat(scenario.getLoop(1).getLargeRowTokens().containsAny(tokens)).isTrue();
+        assertThat(scenario.getLoop(1).getLargeRowTokens().containsAny(new long[] {TOKEN_A}))
+                .isFalse();
+    }
+
+    @Test
     void tokensOfOneBatchShareTheLimit() {
         List<Long> tokens =
                 LongStream.rangeClosed(TOKEN_B + 1, TOKEN_B + 4).boxed().toList();
