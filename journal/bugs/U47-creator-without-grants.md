@@ -3,7 +3,6 @@
 - **Found by** a model that read the code. Another reproduced it on nodes in one process.
 - **Symptom.** The roles become unreachable, or the coordinator stops, just after a `CREATE TABLE` or `CREATE KEYSPACE` has changed the schema. The creator then lacks its automatic grants, also after a resend with `IF NOT EXISTS`. Only a coordinator that survives adds a warning.
 - **Cause.** The schema and the roles are separate registers, and `SchemaCommands.resetGrants` is a second write. Nothing stores who the creator was.
-- **Open.** A role with `AUTHORIZE` must grant the permissions. Test: `AccessControlTest.creatorHasItsGrantsAfterRepeatingAnInterruptedCreation`, which is expected to fail.
+- **Fix.** That of [G8](G8-late-grants-of-a-creator.md), once every node runs 0.6.0. Test: `AccessControlTest.creatorHasItsGrantsAfterRepeatingAnInterruptedCreation`.
 - **Rejected on paper.** Granting on a resend would let any role with `CREATE` take an existing table. Granting first would give the grants to the loser of a race.
-  A safe fix needs one command that writes both registers, and a gate for it. That was not built.
 - **Not affected.** `CREATE ROLE` is one write, and has no automatic grants.

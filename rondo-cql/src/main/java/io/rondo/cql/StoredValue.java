@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** An immutable value kept in a {@link Register}, decoded once for each version. Thread-safe. */
 public final class StoredValue<T> {
@@ -64,6 +65,12 @@ public final class StoredValue<T> {
          * itself never completes.
          */
         CompletableFuture<Boolean> checkAttempt(long version, Effect effect);
+    }
+
+    /** Is consulted before each attempt to write a change. */
+    public interface JointUpdate<T> {
+        /** The update of another register that must be atomic with {@code change}, or null. */
+        Register.@Nullable Update createUpdate(Change<T> change);
     }
 
     public record Snapshot<T>(long version, T value) {}
@@ -154,11 +161,22 @@ public final class StoredValue<T> {
     }
 
     public CompletableFuture<Change<T>> updateSnapshot(Function<Snapshot<T>, T> edit, Guard guard) {
-        return refresh().thenComposeAsync(_ -> attemptUpdate(edit, guard, MAX_ATTEMPT_COUNT), executor);
+        return updateSnapshot(edit, guard, _ -> null);
+    }
+
+    public CompletableFuture<Change<T>> updateSnapshot(
+            Function<Snapshot<T>, T> edit, Guard guard, JointUpdate<T> jointUpdate) {
+        return refresh().thenComposeAsync(_ -> attemptUpdate(edit, guard, jointUpdate, MAX_ATTEMPT_COUNT), executor);
+    }
+
+    /** Applies {@code edit} to the newest value that this node knows, for the {@link JointUpdate} of another register. */
+    public Register.Update createUpdate(UnaryOperator<T> edit) {
+        Snapshot<T> current = getSnapshot();
+        return new Register.Update(register, current.version(), encode(edit.apply(current.value())));
     }
 
     private CompletableFuture<Change<T>> attemptUpdate(
-            Function<Snapshot<T>, T> edit, Guard guard, int remainingAttemptCount) {
+            Function<Snapshot<T>, T> edit, Guard guard, JointUpdate<T> jointUpdate, int remainingAttemptCount) {
         if (remainingAttemptCount == 0) {
             throw CqlException.ofWriteFailure(Failure.METADATA_CONTENTION);
         }
@@ -174,16 +192,22 @@ public final class StoredValue<T> {
                     }
                     return effect == Effect.NO_OP
                             ? CompletableFuture.completedFuture(true)
-                            : writeValue(current.version(), edited.join());
+                            : writeValue(current, edited.join(), jointUpdate);
                 })
                 .thenCompose(isDone -> isDone
                         ? CompletableFuture.completedFuture(new Change<>(current.value(), edited.join()))
-                        : attemptUpdate(edit, guard, remainingAttemptCount - 1));
+                        : attemptUpdate(edit, guard, jointUpdate, remainingAttemptCount - 1));
     }
 
-    private CompletableFuture<Boolean> writeValue(long expectedVersion, T value) {
+    private CompletableFuture<Boolean> writeValue(Snapshot<T> current, T value, JointUpdate<T> jointUpdate) {
         CompletableFuture<Boolean> written = new CompletableFuture<>();
-        register.compareAndSet(expectedVersion, encode(value), createCallback(written, Failure.TIMEOUT));
+        Callback<Boolean> callback = createCallback(written, Failure.TIMEOUT);
+        Register.Update other = jointUpdate.createUpdate(new Change<>(current.value(), value));
+        if (other == null) {
+            register.compareAndSet(current.version(), encode(value), callback);
+        } else {
+            register.compareAndSetBoth(current.version(), encode(value), other, callback);
+        }
         return written.thenApplyAsync(Function.identity(), executor);
     }
 

@@ -14,6 +14,8 @@ import io.rondo.protocol.api.Register;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class RegisterTest {
     private final FakeCluster cluster = FakeCluster.start(6);
@@ -30,6 +32,47 @@ class RegisterTest {
         for (FakeNode node : cluster.nodes) {
             assertThat(getSchema(node).getCached().bytes()).containsExactly(results.indexOf(true) + 1);
         }
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"SCHEMA", "ROLES"})
+    void jointWriteAppliesToBothRegistersOrNeither(RegisterName conflictingName) {
+        cluster.isLinkCut = (sender, receiver) -> true;
+        Answer<Boolean> conflict = new Answer<>();
+        cluster.getNode(1).membership.getRegister(conflictingName).compareAndSet(0, new byte[] {1}, conflict);
+        cluster.waitUntil(SECOND, conflict::isDone);
+        Register schema = getSchema(cluster.getNode(2));
+        Register roles = cluster.getNode(2).membership.getRegister(RegisterName.ROLES);
+
+        assertThat(writeBoth(schema, roles)).isFalse();
+        assertThat(schema.getCached().version() + roles.getCached().version()).isEqualTo(1);
+
+        List<Byte> rolesAtSchemaAdvance = new ArrayList<>();
+        schema.addListener(_ -> rolesAtSchemaAdvance.add(roles.getCached().bytes()[0]));
+        assertThat(writeBoth(schema, roles)).isTrue();
+        assertThat(rolesAtSchemaAdvance).containsExactly((byte) 3);
+
+        Answer<Register.Value> read = new Answer<>();
+        getSchema(cluster.getNode(3)).refresh(read);
+        cluster.waitUntil(SECOND, read::isDone);
+        assertThat(read.result.bytes()).containsExactly(2);
+        assertThat(cluster.getNode(3)
+                        .membership
+                        .getRegister(RegisterName.ROLES)
+                        .getCached()
+                        .bytes())
+                .containsExactly(3);
+    }
+
+    private boolean writeBoth(Register schema, Register roles) {
+        Answer<Boolean> answer = new Answer<>();
+        schema.compareAndSetBoth(
+                schema.getCached().version(),
+                new byte[] {2},
+                new Register.Update(roles, roles.getCached().version(), new byte[] {3}),
+                answer);
+        cluster.waitUntil(SECOND, answer::isDone);
+        return answer.result;
     }
 
     @Test

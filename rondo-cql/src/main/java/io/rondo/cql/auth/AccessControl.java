@@ -121,11 +121,7 @@ public final class AccessControl {
             Resource resource, Supplier<CompletableFuture<Boolean>> existenceCheck) {
         AtomicBoolean exists = new AtomicBoolean();
         return roles.updateSnapshot(
-                current -> exists.get()
-                        ? current.value()
-                        : Roles.of(current.value().stream()
-                                .map(role -> role.editGrants(
-                                        grants -> grants.removeIf(grant -> resource.contains(grant.resource()))))),
+                current -> exists.get() ? current.value() : removeGrants(current.value(), resource),
                 (_, effect) -> effect == StoredValue.Effect.CHANGE
                         ? existenceCheck.get().thenAccept(exists::set).thenApply(_ -> !exists.get())
                         : CompletableFuture.completedFuture(true));
@@ -133,17 +129,42 @@ public final class AccessControl {
 
     /** Gives {@code creator} all permissions on {@code resource}, unless it is a superuser. */
     public CompletableFuture<?> grantToCreator(Resource resource, Identity creator) {
-        if (creator.isSuperuser()) {
-            return CompletableFuture.completedFuture(true);
+        return creator.isSuperuser()
+                ? CompletableFuture.completedFuture(true)
+                : roles.update(current -> addCreatorGrants(current, resource, creator));
+    }
+
+    /**
+     * The update that accompanies the creation or removal of {@code resource}. It revokes all grants in it, and gives
+     * {@code creator} all permissions on it, unless that is null or a superuser.
+     */
+    public Register.Update createGrantReset(Resource resource, @Nullable Identity creator) {
+        return roles.createUpdate(current -> {
+            Roles revoked = removeGrants(current, resource);
+            return creator == null ? revoked : addCreatorGrants(revoked, resource, creator);
+        });
+    }
+
+    private static Roles removeGrants(Roles current, Resource resource) {
+        return Roles.of(current.stream()
+                .map(role -> role.editGrants(grants -> grants.removeIf(grant -> resource.contains(grant.resource())))));
+    }
+
+    private static Roles addCreatorGrants(Roles current, Resource resource, Identity creator) {
+        Identity currentCreator = creator.withRoles(current, 0);
+        // Its name may belong to another role by now.
+        currentCreator.checkHolds(List.of());
+        if (currentCreator.isSuperuser()) {
+            return current;
         }
         List<Grant> added = Stream.of(Permission.values())
                 .filter(permission -> RoleEditor.isApplicable(permission, resource))
                 .map(permission -> new Grant(permission, resource))
                 .toList();
-        return roles.update(current -> Roles.of(current.stream()
+        return Roles.of(current.stream()
                 .map(role -> role.name().equals(creator.getName())
                         ? role.editGrants(grants -> grants.addAll(added))
-                        : role)));
+                        : role));
     }
 
     private CompletableFuture<@Nullable PasswordHash> hashIfPermitted(

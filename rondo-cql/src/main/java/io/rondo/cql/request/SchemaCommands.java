@@ -1,6 +1,5 @@
 package io.rondo.cql.request;
 
-import com.datastax.oss.protocol.internal.ProtocolConstants.SchemaChangeTarget;
 import com.datastax.oss.protocol.internal.ProtocolConstants.SchemaChangeType;
 import com.datastax.oss.protocol.internal.response.event.SchemaChangeEvent;
 import com.datastax.oss.protocol.internal.response.result.SchemaChange;
@@ -45,7 +44,14 @@ final class SchemaCommands {
         checkUserKeyspace(statement.getTarget(), keyspace);
         startChange(request);
         List<String> warnings = new ArrayList<>();
-        var update = updateSchema(createGuard(request, statement, keyspace), current -> {
+        AccessControl accessControl = environment.accessControl();
+        boolean areGrantsAtomic = environment.cluster().supportsRelease06();
+        StoredValue.Guard guard =
+                areGrantsAtomic ? request.createMetadataGuard() : createGuard(request, statement, keyspace);
+        StoredValue.JointUpdate<Schema> grants = areGrantsAtomic && accessControl != null
+                ? new SchemaGrants(accessControl, request.getSession())
+                : _ -> null;
+        var update = updateSchema(guard, grants, current -> {
             SchemaEditor editor = createEditor(request, current, keyspace);
             editor.setSupportsRelease06(environment.cluster().supportsRelease06());
             Schema changed = editor.apply(statement);
@@ -70,7 +76,9 @@ final class SchemaCommands {
                     .filter(candidate -> statement.getTarget().name().equals(candidate.object))
                     .findFirst()
                     .orElse(events.getFirst());
-            var grantReset = resetGrants(event, request.getSession()).handle((_, error) -> error == null);
+            var grantReset = areGrantsAtomic
+                    ? CompletableFuture.completedFuture(true)
+                    : resetGrants(event, request.getSession()).handle((_, error) -> error == null);
             request.continueAfter(grantReset, areGrantsReset -> {
                 if (!areGrantsReset) {
                     warnings.add("The schema changed, but its permissions may not have; check them with LIST ALL");
@@ -121,6 +129,11 @@ final class SchemaCommands {
 
     private CompletableFuture<StoredValue.Change<Schema>> updateSchema(
             StoredValue.Guard guard, UnaryOperator<Schema> edit) {
+        return updateSchema(guard, _ -> null, edit);
+    }
+
+    private CompletableFuture<StoredValue.Change<Schema>> updateSchema(
+            StoredValue.Guard guard, StoredValue.JointUpdate<Schema> jointUpdate, UnaryOperator<Schema> edit) {
         return environment
                 .schema()
                 .updateSnapshot(
@@ -132,7 +145,8 @@ final class SchemaCommands {
                                     ? current.value()
                                     : edited.withFenceAfter(upgraded, current.version() + 1);
                         },
-                        guard);
+                        guard,
+                        jointUpdate);
     }
 
     private void startChange(Request request) {
@@ -154,11 +168,10 @@ final class SchemaCommands {
         return environment.cluster().supportsRelease06() || !schema.keyHistory().equals(KeyHistory.EMPTY);
     }
 
+    /** A second write replaces {@link SchemaGrants} until every node runs release 0.6.0. */
     private CompletableFuture<?> resetGrants(SchemaChangeEvent event, Session session) {
         AccessControl accessControl = environment.accessControl();
-        if (accessControl == null
-                || event.changeType.equals(SchemaChangeType.UPDATED)
-                || event.target.equals(SchemaChangeTarget.TYPE)) {
+        if (accessControl == null || !SchemaGrants.affectsGrants(event)) {
             return CompletableFuture.completedFuture(true);
         }
         Resource resource = new Resource(event.keyspace, event.object);

@@ -1,5 +1,6 @@
 package io.rondo.membership.register;
 
+import io.netty.buffer.ByteBuf;
 import io.rondo.membership.message.Revision;
 import io.rondo.membership.state.Encoding;
 import io.rondo.protocol.api.Command;
@@ -13,6 +14,8 @@ import io.rondo.protocol.row.Write;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
 
 /**
  * The compare-and-set of a register. The metadata partition holds a head row with the version, and a row for each
@@ -24,12 +27,19 @@ public record RegisterWrite(RegisterName name, Revision revision) implements Com
 
     /** Decodes this command, and passes on all others to {@code other}. */
     public static CommandDecoder extendDecoder(CommandDecoder other) {
-        return encoded -> encoded.length == 0 || encoded[0] != TAG
-                ? other.decode(encoded)
-                : Encoding.decode(
-                        Arrays.copyOfRange(encoded, 1, encoded.length),
-                        buffer ->
-                                new RegisterWrite(RegisterName.values()[buffer.readByte()], Revision.readFrom(buffer)));
+        return encoded -> switch (encoded.length == 0 ? 0 : encoded[0]) {
+            case TAG -> decodeBody(encoded, RegisterWrite::readFrom);
+            case JointRegisterWrite.TAG -> decodeBody(encoded, JointRegisterWrite::readFrom);
+            default -> other.decode(encoded);
+        };
+    }
+
+    private static Command decodeBody(byte[] encoded, Function<ByteBuf, Command> reader) {
+        return Encoding.decode(Arrays.copyOfRange(encoded, 1, encoded.length), reader);
+    }
+
+    static RegisterWrite readFrom(ByteBuf buffer) {
+        return new RegisterWrite(RegisterName.values()[buffer.readByte()], Revision.readFrom(buffer));
     }
 
     /** The rows that bring a cache at {@code version} up to date. */
@@ -41,6 +51,10 @@ public record RegisterWrite(RegisterName name, Revision revision) implements Com
         return page.rows().stream()
                 .map(row -> Encoding.decode(row.value(), Revision::readFrom))
                 .toList();
+    }
+
+    static byte[] encodeResult(boolean isApplied) {
+        return new byte[] {(byte) (isApplied ? 1 : 0)};
     }
 
     static boolean isApplied(byte[] result) {
@@ -59,14 +73,23 @@ public record RegisterWrite(RegisterName name, Revision revision) implements Com
 
     @Override
     public byte[] execute(Workspace workspace, long timestampMicros) {
-        byte[] headKey = createKey(name, HEAD_VERSION);
-        byte[] head = workspace.get(headKey);
+        boolean isApplicable = isApplicable(workspace);
+        if (isApplicable) {
+            storeRevision(workspace);
+        }
+        return encodeResult(isApplicable);
+    }
+
+    boolean isApplicable(Workspace workspace) {
+        byte[] head = workspace.get(createKey(name, HEAD_VERSION));
         long currentVersion =
                 head == null ? name.getInitialVersion() : ByteBuffer.wrap(head).getLong();
         // The writer's cache proves that the preceding version is committed. The head lags it only after a loss.
-        if (revision.version() <= currentVersion) {
-            return new byte[] {0};
-        }
+        return revision.version() > currentVersion;
+    }
+
+    void storeRevision(Workspace workspace) {
+        byte[] headKey = createKey(name, HEAD_VERSION);
         byte[] key = createKey(name, revision.version());
         if (revision.isSnapshot()) {
             workspace.write(new Write.DeleteInterval(Keys.getSuccessor(headKey), key));
@@ -75,13 +98,20 @@ public record RegisterWrite(RegisterName name, Revision revision) implements Com
         workspace.write(new Write.Put(
                 headKey,
                 ByteBuffer.allocate(Long.BYTES).putLong(revision.version()).array()));
-        return new byte[] {1};
     }
 
     @Override
     public byte[] encode() {
-        byte[] body = Encoding.encode(buffer -> revision.writeTo(buffer.writeByte(name.ordinal())));
-        return ByteBuffer.allocate(1 + body.length).put(TAG).put(body).array();
+        return encodeCommand(TAG, this::writeTo);
+    }
+
+    static byte[] encodeCommand(byte tag, Consumer<ByteBuf> bodyWriter) {
+        byte[] body = Encoding.encode(bodyWriter);
+        return ByteBuffer.allocate(1 + body.length).put(tag).put(body).array();
+    }
+
+    void writeTo(ByteBuf buffer) {
+        revision.writeTo(buffer.writeByte(name.ordinal()));
     }
 
     private static byte[] createKey(RegisterName name, long version) {

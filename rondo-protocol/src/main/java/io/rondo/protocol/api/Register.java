@@ -10,6 +10,9 @@ public interface Register {
     /** Version 0, with no bytes, is the value before the first write. */
     record Value(long version, byte[] bytes) {}
 
+    /** The arguments of a compare-and-set of {@code register}. */
+    record Update(Register register, long expectedVersion, byte[] bytes) {}
+
     /** The newest value that this node knows. Never waits. */
     Value getCached();
 
@@ -24,4 +27,10 @@ public interface Register {
      * In both cases the cache advances before the callback.
      */
     void compareAndSet(long expectedVersion, byte[] bytes, Callback<Boolean> callback);
+
+    /**
+     * Like {@link #compareAndSet}, and atomic with {@code other}, an update of another register of this node: both apply or neither.
+     * Both expected versions must come from the caches, of which the other advances first. Every node must run release 0.6.0.
+     */
+    void compareAndSetBoth(long expectedVersion, byte[] bytes, Update other, Callback<Boolean> callback);
 }

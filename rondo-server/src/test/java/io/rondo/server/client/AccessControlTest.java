@@ -23,19 +23,20 @@ import com.datastax.oss.protocol.internal.response.result.Prepared;
 import com.datastax.oss.protocol.internal.response.result.Rows;
 import io.rondo.cql.Murmur3Partitioner;
 import io.rondo.cql.type.Values;
-import io.rondo.testing.KnownBug;
 import java.io.IOException;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class AccessControlTest {
@@ -75,6 +76,7 @@ class AccessControlTest {
 
     @AfterEach
     void closeUser() throws IOException {
+        cluster.supportsRelease06 = true;
         user.close();
     }
 
@@ -118,12 +120,13 @@ class AccessControlTest {
         Message response = user.query("SELECT * FROM ks.interrupted WHERE k = 1");
 
         run(admin, "DROP TABLE ks.interrupted");
-        KnownBug.expectFailure("U47", () -> assertThat(response).isInstanceOf(Rows.class));
+        assertThat(response).isInstanceOf(Rows.class);
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void pausedSchemaChangeRevokesOnlyEarlierGrants(boolean isDropPaused) throws Exception {
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void pausedSchemaChangeRevokesOnlyEarlierGrants(boolean isDropPaused, boolean supportsRelease06) throws Exception {
+        cluster.supportsRelease06 = supportsRelease06;
         String create = "CREATE TABLE IF NOT EXISTS ks.paused (k int PRIMARY KEY)";
         String drop = "DROP TABLE ks.paused";
         if (isDropPaused) {
@@ -158,18 +161,38 @@ class AccessControlTest {
         Message response = user.query("SELECT * FROM ks.recreated WHERE k = 1");
         run(admin, drop);
 
-        KnownBug.expectFailure("G8", () -> assertThat(response).isNotInstanceOf(Rows.class));
+        assertError(response, ErrorCode.UNAUTHORIZED, "no SELECT permission");
+    }
+
+    @Test
+    void creationRepeatsItsWriteAfterAConcurrentChangeOfRoles() throws Exception {
+        run(admin, "GRANT CREATE ON KEYSPACE ks TO app");
+        MemoryRegister schema = cluster.nodes.getFirst().schemaRegister;
+        Callable<Message> resumption = pauseStatement(
+                user,
+                "CREATE TABLE ks.raced (k int PRIMARY KEY)",
+                interceptor -> schema.writeInterceptor = interceptor);
+        run(admin, "GRANT SELECT ON ks.t TO app");
+
+        assertThat(resumption.call().opcode).isEqualTo(Opcode.RESULT);
+
+        run(user, SELECT, "SELECT * FROM ks.raced WHERE k = 1", "DROP TABLE ks.raced");
     }
 
     /** Sends {@code statement} through the first node. The result resumes it, and returns its response. */
     private static Callable<Message> pauseAfterSchemaWrite(RawClient client, String statement) throws Exception {
         MemoryRegister schema = cluster.nodes.getFirst().schemaRegister;
+        return pauseStatement(client, statement, interceptor -> schema.writeResultInterceptor = interceptor);
+    }
+
+    private static Callable<Message> pauseStatement(
+            RawClient client, String statement, Consumer<Consumer<Runnable>> setInterceptor) throws Exception {
         CompletableFuture<Runnable> delivery = new CompletableFuture<>();
-        schema.writeResultInterceptor = delivery::complete;
+        setInterceptor.accept(delivery::complete);
         FutureTask<Message> response = new FutureTask<>(() -> client.query(statement));
         Thread.startVirtualThread(response);
         Runnable deliverResult = delivery.get();
-        schema.writeResultInterceptor = Runnable::run;
+        setInterceptor.accept(Runnable::run);
         return () -> {
             deliverResult.run();
             return response.get();
@@ -272,9 +295,11 @@ class AccessControlTest {
         assertError(admin.query("GRANT app TO team"), ErrorCode.INVALID, "already a member");
     }
 
-    @Test
-    void grantsEndWithTheirTable() throws IOException {
-        run(admin, "GRANT CREATE ON KEYSPACE ks TO app");
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void grantsEndWithTheirTable(boolean supportsRelease06) throws IOException {
+        cluster.supportsRelease06 = supportsRelease06;
+        run(admin, "DROP TABLE IF EXISTS ks.own", "GRANT CREATE ON KEYSPACE ks TO app");
         run(user, "CREATE TABLE ks.own (k int PRIMARY KEY)", "SELECT * FROM ks.own", "DROP TABLE ks.own");
         run(admin, "CREATE TABLE ks.own (k int PRIMARY KEY)");
         assertError(user.query("SELECT * FROM ks.own"), ErrorCode.UNAUTHORIZED, "no SELECT permission");

@@ -21,6 +21,9 @@ final class MemoryRegister implements Register {
     /** Whether {@link #refresh} reaches a majority. */
     volatile boolean isAvailable = true;
 
+    /** Receives the execution of each {@link #compareAndSet}. */
+    volatile Consumer<Runnable> writeInterceptor = Runnable::run;
+
     /** Receives the delivery of each result of {@link #compareAndSet}. */
     volatile Consumer<Runnable> writeResultInterceptor = Runnable::run;
 
@@ -61,10 +64,32 @@ final class MemoryRegister implements Register {
 
     @Override
     public void compareAndSet(long expectedVersion, byte[] bytes, Callback<Boolean> callback) {
-        Value current = shared.get();
-        boolean isWritten = current.version() == expectedVersion
-                && shared.compareAndSet(current, new Value(expectedVersion + 1, bytes));
-        catchUp();
-        writeResultInterceptor.accept(() -> callback.onSuccess(isWritten));
+        applyUpdates(List.of(new Update(this, expectedVersion, bytes)), callback);
+    }
+
+    @Override
+    public void compareAndSetBoth(long expectedVersion, byte[] bytes, Update other, Callback<Boolean> callback) {
+        applyUpdates(List.of(other, new Update(this, expectedVersion, bytes)), callback);
+    }
+
+    private void applyUpdates(List<Update> updates, Callback<Boolean> callback) {
+        writeInterceptor.accept(() -> {
+            boolean isWritten = writeAtomically(updates);
+            catchUp();
+            writeResultInterceptor.accept(() -> callback.onSuccess(isWritten));
+        });
+    }
+
+    private static synchronized boolean writeAtomically(List<Update> updates) {
+        boolean isApplicable =
+                updates.stream().allMatch(update -> getShared(update).get().version() == update.expectedVersion());
+        if (isApplicable) {
+            updates.forEach(update -> getShared(update).set(new Value(update.expectedVersion() + 1, update.bytes())));
+        }
+        return isApplicable;
+    }
+
+    private static AtomicReference<Value> getShared(Update update) {
+        return ((MemoryRegister) update.register()).shared;
     }
 }
