@@ -22,7 +22,7 @@ Only the chosen one was built. The others were rejected by reasoning.
 | Count an outage of up to some minutes without proof | Leases expire early by that much under wrong clocks. |
 | Catch up at the old slew rate of 10% | Every TTL is 10% short for ten times the length of the outage. |
 | Follow the fastest node | chrony slews `CLOCK_MONOTONIC` while it corrects a wall clock, so one node could drag 300. |
-| Two deadlines in each cell, so that a step spares newer cells | A new row format, and both times in every transaction, for one rare command. |
+| Two deadlines in each cell, so that a step spares newer cells | A new row format, and both times in every transaction, for one rare command. [Gaps](bugs/K6-uncounted-outage.md) later spared them without that. |
 | A command that steps back | Timestamps never decrease on a token, so it would repair nothing. |
 | On upgrade, step to the highest stored timestamp | It expires the cells of every range that the wrong clocks had spared. |
 

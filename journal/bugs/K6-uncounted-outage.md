@@ -8,16 +8,47 @@ back, and a cell outlived its TTL.
 **Fix.** The offset of the time namespace is part of the clock's identity, beside the boot ID. With the same identity, the monotonic clock alone decides.
 
 **Still open, with a reboot.** Take an outage of an hour, and an outage of a second after which all wall clocks are an hour fast. Every disk and clock shows the same in
-both. Counting the hour deletes live cells in the second case, so it is not counted. `admin step-clock` then also shortens the TTL of cells that were written since. That part
-is possible to fix. Three designs were examined, and none was built:
+both. Counting the hour deletes live cells in the second case, so it is not counted.
+
+## The step shortened newer cells
+
+**Cause.** `admin step-clock` advanced the one clock that every TTL reads, so a cell that was written after the outage lost the outage too.
+
+**Fix.** It needs no new row format. The time on which the nodes agree no longer steps. A step is a *gap* in the topology: the interval that cluster time skips, and the time of the outage. A cell
+whose write time is after the outage adds the gap to its expiry. Each node stores when its lag has grown, and the step takes the earliest date from a majority of every range, with one gap for each outage.
+
+| Obstacle | Solution |
+|---|---|
+| Every execution must give the same outcome | A transaction applies the gaps of its own epoch, which every executor knows. |
+| No stepped timestamp may reach a node without the gap | An engine takes both from one topology. Barriers and reads carry the gap's epoch, and a replica that knows it refuses older ones. |
+| Nodes learn of a step at different times | Those without it use times within the gap. A cell with such a write time is spared too. |
+| An incomplete step and one `--without-majority` would add up | The nodes store that a gap may follow their epoch, and the second step is refused until that is decided. |
+| A restore has other gaps than its backup | It converts each TTL, rounded up to a second. |
+
+Other designs were only examined:
 
 | Design | Obstacle |
 |---|---|
 | Each cell stores the lag at its write, and adds it after a step | It revives cells that had expired before a step that is shorter than the lag. |
 | A sweep lengthens the newer TTLs before the step | Leases outlast their TTL for the whole sweep, and by the whole step if that fails. |
-| Expiry consults a table of outages and steps | Every command, read and backup needs the table, before the step can take effect. Its start is not one time: a node that misses the step uses the old time for 5 s, and an incomplete step can take effect at any later time. |
+| The interval is recorded, and a ballot then steps the time | If the ballot fails, time reaches the end of the interval by itself, and expired cells return. |
+| The step only ages the older cells | `WRITETIME` stays behind the date. |
 
-**Tests.** `TtlStartTest.stopWithoutRebootCountsAndStaysSettledDespiteAClockStep`, `KernelClocksTest`. Expected to fail: `TtlStartTest.outageWithARebootOfAllMachinesCounts`
-and `stepSparesCellsWrittenSinceTheOutage`.
+**Mistakes of the first version.** A peer confirmed the time of a node that lacked the gap (2 of 20 seeds of `stepThatSucceedsAmidFaultsIsFinal`), so pongs now name the gap's epoch.
+On real nodes, `TTL()` was too low after a restore into a cluster with a gap, because it was limited to the stored TTL.
 
-**Cost.** Two machines with the same boot ID, such as clones of one memory snapshot, are taken for one if a disk moves between them.
+**Still open.** Newer cells lose the step, as all did before, in these cases:
+
+| Case | Why |
+|---|---|
+| `--without-majority`, or nodes of release 0.5.0 | The register may have no majority, and that release knows no gaps. |
+| The cell was written before the wall clocks showed the lag, or before the upgrade | No node has dated the lag. A reboot alone does not show that it has caused one. |
+| The gap takes effect later than its own length | A write time after its end can be from before or after the step. The simulator found it in 1 of 1,200 seeds with steps of seconds: a gap of 6 s was committed 8 s late. `--clock-steps` now takes steps of at least 5 minutes. |
+
+Without a full stop, as after a suspension, cells from the last 4 s before the outage are spared too, and expire late.
+
+**Tests.** `TtlStartTest.stopWithoutRebootCountsDespiteAClockStep` and `stepSparesCellsWrittenSinceTheOutage`, `KernelClocksTest`, `ClockGapTest`, `GapConversionTest`, `CampaignTest.clockStepsShortenNoTtl`,
+`ClockIT.servesAfterLongOutageAndCountsItOnlyOnCommand`. Expected to fail: `TtlStartTest.outageWithARebootOfAllMachinesCounts`, and one test of `ClockGapTest` for each open case.
+
+**Cost.** Two machines with the same boot ID, such as clones of one memory snapshot, are taken for one if a disk moves between them. The file `membership/clock-lag`, only after a lag of a second or a step.
+Two control messages. Each gap stays in the cluster register with 28 bytes, and a step costs a barrier on every range.

@@ -37,6 +37,11 @@ final class SimulateCommand implements Callable<Integer> {
     @Option(names = "--cql", description = "Send CQL statements with request IDs and TTLs, and run the sweep.")
     private boolean hasCql;
 
+    @Option(
+            names = "--clock-steps",
+            description = "Reboot all machines, and step cluster time among the faults. Implies --ring-changes.")
+    private boolean hasClockSteps;
+
     @Option(names = "--trace", description = "Print every message, fault and decision of one --seed.")
     private boolean isTracing;
 
@@ -63,7 +68,9 @@ final class SimulateCommand implements Callable<Integer> {
     private int replaySeed(long replayedSeed) {
         PrintWriter output = spec.commandLine().getOut();
         Simulation.Result result = Simulation.runSeed(
-                replayedSeed, new Simulation.Mode(hasRingChanges, hasCql), isTracing ? output::println : null);
+                replayedSeed,
+                new Simulation.Mode(hasRingChanges || hasClockSteps, hasCql, hasClockSteps),
+                isTracing ? output::println : null);
         Violation violation = result.violation();
         if (violation != null) {
             violation.printStackTrace(output);
@@ -82,7 +89,11 @@ final class SimulateCommand implements Callable<Integer> {
         PrintWriter output = spec.commandLine().getOut();
         long startNanos = System.nanoTime();
         Campaign campaign = Campaign.run(
-                firstSeed, count, new Simulation.Mode(hasRingChanges, hasCql), threadCount, maxFailureCount);
+                firstSeed,
+                count,
+                new Simulation.Mode(hasRingChanges || hasClockSteps, hasCql, hasClockSteps),
+                threadCount,
+                maxFailureCount);
         campaign.getEventCounts().forEach((name, eventCount) -> output.printf("%-32s %,15d%n", name, eventCount));
         campaign.getViolationsBySeed()
                 .forEach((failedSeed, violation) -> output.printf("seed %d: %s%n", failedSeed, violation.getMessage()));

@@ -30,6 +30,7 @@ class ClockIT {
     private static final Duration THREE_DAYS = Duration.ofDays(3);
     private static final int DAILY_ROW = 1;
     private static final int SHORT_LIVED_ROW = 2;
+    private static final int NEWER_DAILY_ROW = 3;
 
     private TestCluster cluster;
 
@@ -117,9 +118,14 @@ class ClockIT {
             assertThat(preview.output()).contains("Nothing was changed");
             assertThat(readRow(session, DAILY_ROW)).isNotNull();
 
+            execute(session, "INSERT INTO game.t (id) VALUES (?) USING TTL 86400", NEWER_DAILY_ROW);
             assertThat(runAdmin("step-clock", "--accept-expiry").exitCode()).isZero();
 
             await().atMost(TestCluster.TIMEOUT).until(() -> readRow(session, DAILY_ROW) == null);
+            assertThat(readRow(session, NEWER_DAILY_ROW)).isNotNull();
+            assertThat(execute(session, "INSERT INTO game.t (id) VALUES (?) IF NOT EXISTS", NEWER_DAILY_ROW)
+                            .wasApplied())
+                    .isFalse();
             assertThat(runAdmin("status").output()).doesNotContain("Problem: cluster time");
         }
     }

@@ -23,6 +23,8 @@ import io.rondo.membership.message.ControlMessage.InitReply;
 import io.rondo.membership.message.ControlMessage.InitRequest;
 import io.rondo.membership.message.ControlMessage.JoinRefusal;
 import io.rondo.membership.message.ControlMessage.JoinRequest;
+import io.rondo.membership.message.ControlMessage.LagReply;
+import io.rondo.membership.message.ControlMessage.LagRequest;
 import io.rondo.membership.message.ControlMessage.Ping;
 import io.rondo.membership.message.ControlMessage.PingRequest;
 import io.rondo.membership.message.ControlMessage.Pong;
@@ -308,7 +310,9 @@ public final class Membership {
 
     /** Describes or takes a step of cluster time to {@code targetMicros}, or to calendar time. */
     public void stepClock(OptionalLong targetMicros, StepMode mode, Consumer<AdminResult> callback) {
-        estimator.getStepper().stepClock(targetMicros, mode, gossiper::exchangePings, callback);
+        estimator
+                .getStepper()
+                .stepClock(targetMicros, mode, gossiper::exchangePings, directory::addClockGaps, callback);
     }
 
     /** Runs with the first input, so that the constructor calls no listener. */
@@ -428,6 +432,9 @@ public final class Membership {
             case Ping ping -> gossiper.onPing(envelope, ping);
             case PingRequest _ -> gossiper.sendPing(envelope.address());
             case Pong pong -> gossiper.onPong(envelope, pong);
+            case LagRequest request ->
+                context.send(envelope.address(), estimator.getStepper().createLagReply(request));
+            case LagReply reply -> estimator.getStepper().onLagReply(envelope.nodeId(), reply);
             case Announcement announcement -> gossiper.onAnnouncement(envelope, announcement);
             case RevisionRequest request -> context.send(envelope.address(), registers.createReply(request.versions()));
             case RevisionReply reply -> registers.apply(reply);

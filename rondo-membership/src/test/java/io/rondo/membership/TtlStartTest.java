@@ -112,7 +112,7 @@ class TtlStartTest {
     void stepSparesCellsWrittenSinceTheOutage() {
         rebootAllAfterOutage();
         ClusterClock clock = cluster.getNode(1).membership.getClock();
-        long expiryMicros = clock.getClusterMicros() + OUTAGE_MICROS / 2;
+        long writeMicros = clock.getClusterMicros();
 
         assertThat(cluster.request(
                                 cluster.getNode(1),
@@ -121,7 +121,8 @@ class TtlStartTest {
                         .isAccepted())
                 .isTrue();
 
-        KnownBug.expectFailure("K6", () -> assertThat(clock.getClusterMicros()).isLessThan(expiryMicros));
+        assertThat(clock.getClusterMicros())
+                .isLessThan(clock.getGaps().computeExpiryMicros(writeMicros, OUTAGE_MICROS / 2));
     }
 
     @ParameterizedTest

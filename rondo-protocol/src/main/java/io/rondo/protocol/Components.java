@@ -119,6 +119,7 @@ final class Components {
         LongSupplier schemaFence = host.schemaFence();
         self = new Identity(new Address(host.nodeId(), host.loopIndex()), host.incarnation(), host.loopCount());
         clock = new CachedClock(host.clock());
+        clock.setGaps(topology.clockGaps());
         ring = new Ring(topology);
         scheduler = new Scheduler(clock);
         peers = new Peers(self.getAddress(), settings, scheduler, host.network(), ring::isMember, ring::getMemberCount);

@@ -67,6 +67,7 @@ public final class Engine implements Database {
             }
         }
         components.ring.setTopology(topology);
+        components.clock.setGaps(topology.clockGaps());
         reconcileRanges();
         components.reader.onTopologyChange();
         components.catchUp.onTopologyChange();

@@ -10,6 +10,7 @@ import io.rondo.simulator.core.Parameters;
 import io.rondo.simulator.core.SeededRandom;
 import io.rondo.simulator.core.Violation;
 import io.rondo.simulator.cql.CqlWorkload;
+import io.rondo.simulator.ring.ClockOperator;
 import io.rondo.simulator.ring.MembershipRing;
 import io.rondo.simulator.ring.RingChanger;
 import io.rondo.simulator.ring.StaticRing;
@@ -32,8 +33,13 @@ public final class Simulation {
      *
      * @param hasRingChanges membership, in place of a static ring
      * @param hasCql the {@link CqlWorkload}, in place of commands whose whole history is checked
+     * @param hasClockSteps with {@code hasRingChanges}: an uncounted outage before the faults, and steps of cluster time among them
      */
-    public record Mode(boolean hasRingChanges, boolean hasCql) {}
+    public record Mode(boolean hasRingChanges, boolean hasCql, boolean hasClockSteps) {
+        public Mode(boolean hasRingChanges, boolean hasCql) {
+            this(hasRingChanges, hasCql, false);
+        }
+    }
 
     /**
      * The result of a run.
@@ -54,8 +60,10 @@ public final class Simulation {
     private final Clients clients;
     private final @Nullable CqlWorkload cql;
     private final FinalChecks finalChecks;
+    private final boolean hasClockSteps;
 
     private Simulation(long seed, Mode mode, @Nullable Consumer<String> traceOutput) {
+        this.hasClockSteps = mode.hasClockSteps();
         this.random = new SeededRandom(seed);
         // The timers of membership and TTLs are fixed, so a slow network is what fits range moves and expiry into a
         // run.
@@ -111,6 +119,11 @@ public final class Simulation {
         if (cluster.getControlPlane() instanceof MembershipRing ring) {
             ring.initialize(cluster);
             long durationMicros = parameters.getRoundMicros() * random.nextLogUniform(500, 3_000);
+            if (hasClockSteps) {
+                ClockOperator operator = new ClockOperator(cluster, ring);
+                operator.rebootAllAfterOutage();
+                operator.scheduleSteps(durationMicros);
+            }
             RingChanger changer = new RingChanger(cluster, ring, random.nextInt(3, 16), durationMicros);
             changer.start();
             runFaults(durationMicros, changer::hasLostNode);

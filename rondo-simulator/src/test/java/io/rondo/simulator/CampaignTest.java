@@ -30,6 +30,18 @@ class CampaignTest {
     }
 
     @Test
+    void clockStepsShortenNoTtl() {
+        assertThat(Campaign.run(
+                                1,
+                                Long.getLong("rondo.seeds", 40),
+                                new Simulation.Mode(true, true, true),
+                                THREAD_COUNT,
+                                1)
+                        .getViolationsBySeed())
+                .isEmpty();
+    }
+
+    @Test
     void campaignReportsMissedPaths() {
         assertThat(Campaign.run(1, 1, new Simulation.Mode(false, false), 1, 1).getMissedEvents())
                 .isNotEmpty();

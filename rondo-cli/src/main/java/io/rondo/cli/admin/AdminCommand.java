@@ -197,7 +197,8 @@ public final class AdminCommand {
 
     @Command(
             name = "step-clock",
-            description = "Advances cluster time to the wall clocks, so that an outage counts toward every TTL.")
+            description =
+                    "Advances cluster time to the wall clocks, so that an outage counts toward the TTL of older cells.")
     void stepClock(
             @Mixin Target target,
             @Option(names = "--to", paramLabel = "TIME", description = "Another target, such as 2030-01-31T12:00:00Z.")

@@ -58,6 +58,7 @@ public record Manifest(
         json.putIfAbsent("wall_clock_micros", point);
         json.path("ranges").forEach(range -> ((ObjectNode) range).putIfAbsent("point_micros", point));
         json.withObjectProperty("metadata").putIfAbsent("calendar_micros", json.numberNode(0));
+        json.withObjectProperty("metadata").putIfAbsent("clock_gaps", json.nullNode());
         return Json.MAPPER.treeToValue(json, Manifest.class);
     }
 

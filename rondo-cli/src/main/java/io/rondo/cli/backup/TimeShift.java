@@ -2,6 +2,7 @@ package io.rondo.cli.backup;
 
 import io.rondo.cql.row.Partition;
 import io.rondo.cql.row.StoredRow;
+import io.rondo.protocol.ring.ClockGaps;
 import io.rondo.protocol.row.Write;
 import io.rondo.protocol.txn.Timestamp;
 import io.rondo.server.backup.BackupMetadata;
@@ -13,7 +14,7 @@ import java.util.stream.LongStream;
  * of them may be wrong: cluster time, the nodes' calendar time, and this machine's wall clock. An interval counts as far as
  * this machine and cluster time both show it. Calendar time can share this machine's error, so it only replaces a clock that has run backward.
  */
-record TimeShift(long micros) {
+record TimeShift(long micros, GapConversion gaps) {
     /** A smaller shift is the error of the clocks, and would only change write times. */
     private static final long MIN_SHIFT_MICROS = TimeUnit.SECONDS.toMicros(1);
 
@@ -36,7 +37,12 @@ record TimeShift(long micros) {
                 nodeElapsedMicros,
                 wallElapsedMicros >= MIN_PLAUSIBLE_MICROS ? wallElapsedMicros : calendarElapsedMicros);
         long shiftMicros = clusterElapsedMicros - Math.max(0, elapsedMicros);
-        return new TimeShift(Math.abs(shiftMicros) < MIN_SHIFT_MICROS ? 0 : shiftMicros);
+        ClockGaps sourceGaps = manifest.metadata()
+                .clockGaps()
+                .selectEndedBy(manifest.ranges().get(range).pointMicros());
+        return new TimeShift(
+                Math.abs(shiftMicros) < MIN_SHIFT_MICROS ? 0 : shiftMicros,
+                new GapConversion(sourceGaps, target.clockGaps()));
     }
 
     static long readWallClockMicros() {
@@ -44,8 +50,11 @@ record TimeShift(long micros) {
     }
 
     Write.Put applyTo(Write.Put row) {
-        return micros == 0 || Partition.getTableId(row.key()) == Partition.NO_TABLE
+        return Partition.getTableId(row.key()) == Partition.NO_TABLE
                 ? row
-                : new Write.Put(row.key(), StoredRow.shiftIfExpiring(row.value(), micros));
+                : new Write.Put(
+                        row.key(),
+                        gaps.convertRow(
+                                micros == 0 ? row.value() : StoredRow.shiftIfExpiring(row.value(), micros), micros));
     }
 }

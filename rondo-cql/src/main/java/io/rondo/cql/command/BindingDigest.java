@@ -13,6 +13,7 @@ import io.rondo.cql.type.SetType;
 import io.rondo.cql.type.StructType;
 import io.rondo.protocol.api.Workspace;
 import io.rondo.protocol.bytes.ByteView;
+import io.rondo.protocol.ring.ClockGaps;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -83,8 +84,8 @@ final class BindingDigest {
             return false;
         }
         try {
-            StoredRow row =
-                    rowsByKey.computeIfAbsent(rowKey, _ -> new StoredRow(0).load(workspace.get(rowKey), 0, new int[0]));
+            StoredRow row = rowsByKey.computeIfAbsent(
+                    rowKey, _ -> new StoredRow(0).load(workspace.get(rowKey), 0, ClockGaps.NONE, new int[0]));
             return row.findCell(operation.columnId()) == null;
         } catch (CqlException e) {
             // The row has an unknown format, which the result of the write reports.

@@ -4,6 +4,7 @@ import io.rondo.cql.priority.Costs;
 import io.rondo.cql.row.Cell;
 import io.rondo.cql.row.StoredRow;
 import io.rondo.protocol.api.Workspace;
+import io.rondo.protocol.ring.ClockGaps;
 import io.rondo.protocol.row.Keys;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -38,6 +39,7 @@ final class InitialRows {
     private final Map<FrozenValue, List<Cell>> cellsByFrozenValue = new HashMap<>();
     private List<RowTarget> targets = List.of();
     private long timestampMicros;
+    private ClockGaps clockGaps = ClockGaps.NONE;
     private long storedRowNanos;
     private long loadStepCount;
     private int loadedRowCount;
@@ -47,6 +49,7 @@ final class InitialRows {
     void open(List<RowTarget> newTargets, Workspace workspace, long newTimestampMicros) {
         targets = newTargets;
         timestampMicros = newTimestampMicros;
+        clockGaps = workspace.getClockGaps();
         for (int index = 0; index < targets.size(); index++) {
             byte[] encoded = workspace.get(targets.get(index).key());
             if (encoded != null) {
@@ -126,7 +129,7 @@ final class InitialRows {
             rowPool.add(new StoredRow());
         }
         StoredRow row = poolIndex < MAX_POOLED_ROWS ? rowPool.get(poolIndex) : new StoredRow(0);
-        row.load(encoded, timestampMicros, target.droppedColumnIds());
+        row.load(encoded, timestampMicros, clockGaps, target.droppedColumnIds());
         if (targets.size() > 1) {
             rowsByTarget.put(target, row);
         }

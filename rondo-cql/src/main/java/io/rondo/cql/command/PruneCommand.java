@@ -7,6 +7,7 @@ import io.rondo.protocol.api.Command;
 import io.rondo.protocol.api.Workspace;
 import io.rondo.protocol.bytes.ByteReader;
 import io.rondo.protocol.bytes.ByteWriter;
+import io.rondo.protocol.ring.ClockGaps;
 import io.rondo.protocol.row.Span;
 import io.rondo.protocol.row.Write;
 import java.util.Arrays;
@@ -34,7 +35,7 @@ public record PruneCommand(List<Span> rows, int[] droppedColumnIds) implements C
         for (Span span : rows) {
             byte[] value = workspace.get(span.start());
             if (hasCellOf(value, droppedColumnIds)) {
-                StoredRow row = new StoredRow().load(value, Long.MIN_VALUE, droppedColumnIds);
+                StoredRow row = new StoredRow().load(value, Long.MIN_VALUE, ClockGaps.NONE, droppedColumnIds);
                 workspace.write(
                         row.isLive() ? new Write.Put(span.start(), row.encode()) : new Write.Delete(span.start()));
             }
@@ -53,7 +54,7 @@ public record PruneCommand(List<Span> rows, int[] droppedColumnIds) implements C
     /** Whether the table row {@code value} has a cell of one of {@code columnIds}. A row in an unknown format has none. */
     public static boolean hasCellOf(byte @Nullable [] value, int[] columnIds) {
         try {
-            StoredRow row = StoredRow.decode(value, Long.MIN_VALUE);
+            StoredRow row = StoredRow.decodeAll(value);
             return Arrays.stream(columnIds).anyMatch(columnId -> row.findCell(columnId) != null);
         } catch (CqlException e) {
             return false;

@@ -11,6 +11,7 @@ import io.rondo.protocol.api.Command;
 import io.rondo.protocol.api.Workspace;
 import io.rondo.protocol.bytes.ByteReader;
 import io.rondo.protocol.bytes.ByteWriter;
+import io.rondo.protocol.ring.ClockGaps;
 import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Page;
 import io.rondo.protocol.row.Row;
@@ -80,20 +81,20 @@ public record ReclaimCommand(
     }
 
     /** Whether every cell of the table row {@code value} has expired. A row in an unknown format has not. */
-    public static boolean isExpiredRow(byte @Nullable [] value, long timestampMicros) {
+    public static boolean isExpiredRow(byte @Nullable [] value, long timestampMicros, ClockGaps gaps) {
         try {
             return value != null
-                    && StoredRow.expiresBetween(value, Long.MIN_VALUE, timestampMicros)
-                    && !StoredRow.decode(value, timestampMicros).isLive();
+                    && StoredRow.expiresBetween(value, Long.MIN_VALUE, timestampMicros, gaps)
+                    && !StoredRow.decode(value, timestampMicros, gaps).isLive();
         } catch (CqlException e) {
             return false;
         }
     }
 
     /** Whether the table row {@code value} has a cell that has expired, or whose TTL has not started. */
-    public static boolean needsRewrite(byte[] value, long timestampMicros, boolean clampsOnlyTtlCells) {
+    public static boolean needsRewrite(byte[] value, long timestampMicros, ClockGaps gaps, boolean clampsOnlyTtlCells) {
         return StoredRow.isPostdated(value, timestampMicros, clampsOnlyTtlCells)
-                || StoredRow.expiresBetween(value, Long.MIN_VALUE, timestampMicros);
+                || StoredRow.expiresBetween(value, Long.MIN_VALUE, timestampMicros, gaps);
     }
 
     /** The spans that delete {@code run}, which are adjacent rows of one token in ascending order. */
@@ -156,29 +157,30 @@ public record ReclaimCommand(
     }
 
     private void deleteExpiredRows(Workspace workspace, Span span, long timestampMicros) {
+        ClockGaps gaps = workspace.getClockGaps();
         Page page = workspace.scan(span);
         List<Row> rows = span.isReversed() ? page.rows().reversed() : page.rows();
         int startIndex = 0;
         for (int index = 0; index <= rows.size(); index++) {
-            if (index == rows.size() || !isReclaimable(rows.get(index), timestampMicros)) {
+            if (index == rows.size() || !isReclaimable(rows.get(index), timestampMicros, gaps)) {
                 coverExpiredRun(span, rows, startIndex, index).forEach(part -> deleteSpan(workspace, part));
                 startIndex = index + 1;
             }
         }
         for (Row row : rows) {
             if (Partition.getTableId(row.key()) != Partition.NO_TABLE
-                    && needsRewrite(row.value(), timestampMicros, clampsOnlyTtlCells)
-                    && !isExpiredRow(row.value(), timestampMicros)) {
+                    && needsRewrite(row.value(), timestampMicros, gaps, clampsOnlyTtlCells)
+                    && !isExpiredRow(row.value(), timestampMicros, gaps)) {
                 workspace.write(new Write.Put(
-                        row.key(), StoredRow.clampWriteTimes(row.value(), timestampMicros, clampsOnlyTtlCells)));
+                        row.key(), StoredRow.clampWriteTimes(row.value(), timestampMicros, gaps, clampsOnlyTtlCells)));
             }
         }
     }
 
-    private static boolean isReclaimable(Row row, long timestampMicros) {
+    private static boolean isReclaimable(Row row, long timestampMicros, ClockGaps gaps) {
         return Partition.getTableId(row.key()) == Partition.NO_TABLE
                 ? WriteReceipt.isExpired(row, timestampMicros)
-                : isExpiredRow(row.value(), timestampMicros);
+                : isExpiredRow(row.value(), timestampMicros, gaps);
     }
 
     private static void deleteSpan(Workspace workspace, Span span) {

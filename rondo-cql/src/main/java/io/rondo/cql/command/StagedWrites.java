@@ -169,7 +169,7 @@ final class StagedWrites {
                 case Condition(int order, Check check) -> {
                     RowEncoder subjectEncoder = new RowEncoder();
                     column.writeTo(subjectEncoder);
-                    if (!check.test(StoredRow.decode(subjectEncoder.toArray(), Long.MIN_VALUE), rows)) {
+                    if (!check.test(StoredRow.decodeAll(subjectEncoder.toArray()), rows)) {
                         setFailure(order, check, null);
                     }
                 }

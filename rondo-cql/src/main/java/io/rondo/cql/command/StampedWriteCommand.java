@@ -11,6 +11,7 @@ import io.rondo.protocol.api.Workspace;
 import io.rondo.protocol.api.WriteOrigin;
 import io.rondo.protocol.bytes.ByteReader;
 import io.rondo.protocol.bytes.ByteWriter;
+import io.rondo.protocol.ring.ClockGaps;
 import io.rondo.protocol.row.Page;
 import io.rondo.protocol.row.Span;
 import io.rondo.protocol.row.Write;
@@ -98,6 +99,11 @@ final class StampedWriteCommand implements Command {
         @Override
         public void addSteps(long stepCount) {
             workspace.addSteps(stepCount);
+        }
+
+        @Override
+        public ClockGaps getClockGaps() {
+            return workspace.getClockGaps();
         }
 
         @Override

@@ -38,7 +38,7 @@ record UnrecordedReclaimCommand(long token, List<byte[]> keys, int[] retiredTabl
         }
         for (byte[] key : keys) {
             boolean isGarbage = isInLiveTable(key)
-                    ? ReclaimCommand.isExpiredRow(workspace.get(key), timestampMicros)
+                    ? ReclaimCommand.isExpiredRow(workspace.get(key), timestampMicros, workspace.getClockGaps())
                     : Partition.getTableId(key) != Partition.NO_TABLE
                             || (RequestId.isOutcomeKey(key)
                                     && RequestId.ofOutcomeKey(key).isPastRetention(timestampMicros));

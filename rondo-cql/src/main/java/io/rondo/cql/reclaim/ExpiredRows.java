@@ -1,6 +1,7 @@
 package io.rondo.cql.reclaim;
 
 import io.rondo.cql.command.ReclaimCommand;
+import io.rondo.cql.plan.Execution;
 import io.rondo.protocol.api.Callback;
 import io.rondo.protocol.api.Command;
 import io.rondo.protocol.api.Database;
@@ -24,8 +25,9 @@ public final class ExpiredRows {
 
     /** The commands that delete the expired rows of each page of {@code result} that has at least {@code minRowCount}. */
     public static List<ReclaimCommand> createCommands(
-            List<Span> spans, ReadResult result, int minRowCount, boolean supportsRelease06) {
-        Garbage garbage = new Garbage(result.observedMicros(), 0, _ -> false, supportsRelease06);
+            List<Span> spans, ReadResult result, int minRowCount, Execution execution) {
+        Garbage garbage = new Garbage(
+                result.observedMicros(), execution.getClock().getGaps(), 0, _ -> false, execution.supportsRelease06());
         List<ReclaimCommand> commands = new ArrayList<>();
         for (int index = 0; index < result.pages().size(); index++) {
             Page page = result.pages().get(index);

@@ -5,6 +5,7 @@ import io.rondo.cql.command.RequestId;
 import io.rondo.cql.command.WriteReceipt;
 import io.rondo.cql.row.Partition;
 import io.rondo.cql.row.StoredRow;
+import io.rondo.protocol.ring.ClockGaps;
 import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Page;
 import io.rondo.protocol.row.Row;
@@ -17,7 +18,8 @@ import java.util.function.IntPredicate;
 import java.util.stream.Gatherers;
 
 /** Finds the garbage in adjacent rows of one range, and divides it into commands. */
-record Garbage(long nowMicros, long calendarMicros, IntPredicate isRetiredTable, boolean supportsRelease06) {
+record Garbage(
+        long nowMicros, ClockGaps gaps, long calendarMicros, IntPredicate isRetiredTable, boolean supportsRelease06) {
     /** A command blocks its tokens for a round trip, and an event loop for about 10 µs a token. */
     private static final int MAX_SPANS_PER_COMMAND = 64;
 
@@ -84,7 +86,8 @@ record Garbage(long nowMicros, long calendarMicros, IntPredicate isRetiredTable,
         if (isRetiredTable.test(tableId)) {
             return Kind.RETIRED_ROW;
         }
-        return StoredRow.isEmpty(row.value()) || ReclaimCommand.needsRewrite(row.value(), nowMicros, supportsRelease06)
+        return StoredRow.isEmpty(row.value())
+                        || ReclaimCommand.needsRewrite(row.value(), nowMicros, gaps, supportsRelease06)
                 ? Kind.EXPIRED_ROW
                 : Kind.LIVE;
     }

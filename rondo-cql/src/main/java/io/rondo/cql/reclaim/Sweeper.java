@@ -169,6 +169,7 @@ public final class Sweeper {
         private void reclaim(Schema schema, Span span, Page page, long nowMicros) {
             Garbage garbage = new Garbage(
                     nowMicros,
+                    clock.getGaps(),
                     clock.getCalendarMicros(),
                     schema.getRetiredTableIds(),
                     supportsRelease06.getAsBoolean());

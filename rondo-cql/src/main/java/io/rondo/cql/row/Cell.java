@@ -3,6 +3,7 @@ package io.rondo.cql.row;
 import io.rondo.protocol.bytes.ByteReader;
 import io.rondo.protocol.bytes.ByteView;
 import io.rondo.protocol.bytes.ByteWriter;
+import io.rondo.protocol.ring.ClockGaps;
 import io.rondo.protocol.txn.Timestamp;
 import org.jspecify.annotations.Nullable;
 
@@ -63,10 +64,11 @@ public final class Cell {
     }
 
     /** The rest of the lifetime at {@code timestampMicros}, which is not positive once the cell has expired. */
-    public long getRemainingMicros(long timestampMicros) {
+    public long getRemainingMicros(long timestampMicros, ClockGaps gaps) {
         return ttlSeconds == 0 || timestampMicros == Long.MIN_VALUE
                 ? Long.MAX_VALUE
-                : writeMicros + ttlSeconds * 1_000_000L - Timestamp.toClusterMicros(timestampMicros);
+                : gaps.computeExpiryMicros(writeMicros, ttlSeconds * 1_000_000L)
+                        - Timestamp.toClusterMicros(timestampMicros);
     }
 
     /** Decodes the next cell of a row whose newest write time is {@code newestMicros} into this instance, and returns it. */

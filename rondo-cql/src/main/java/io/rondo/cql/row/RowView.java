@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.rondo.cql.schema.Column;
 import io.rondo.protocol.bytes.ByteReader;
 import io.rondo.protocol.bytes.ByteView;
+import io.rondo.protocol.ring.ClockGaps;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -50,14 +51,15 @@ public final class RowView {
      * Shows the cells of a stored row that are live at {@code nowMicros}. A static row stays in the view until {@link #reset},
      * which must precede a row of another partition.
      */
-    public void load(byte[] rowKey, byte @Nullable [] value, long nowMicros) {
+    public void load(byte[] rowKey, byte @Nullable [] value, long nowMicros, ClockGaps gaps) {
         if (key == null) {
             prefixLength = Partition.getPrefixLength(rowKey);
         }
         key = rowKey;
         clusteringValues.clear();
         hasClustering = !Slice.isStaticRow(rowKey, prefixLength);
-        (hasClustering ? row : staticRow).load(value, nowMicros, getLayout().droppedColumnIds());
+        (hasClustering ? row : staticRow)
+                .load(value, nowMicros, gaps, getLayout().droppedColumnIds());
     }
 
     /** Leaves only the partition key and the static columns. */

@@ -12,6 +12,7 @@ import io.rondo.cql.type.StructType;
 import io.rondo.protocol.bytes.ByteReader;
 import io.rondo.protocol.bytes.ByteView;
 import io.rondo.protocol.bytes.ByteWriter;
+import io.rondo.protocol.ring.ClockGaps;
 import io.rondo.protocol.txn.Timestamp;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.objects.ObjectArrayList;
@@ -62,6 +63,7 @@ public final class StoredRow {
     private byte[] bytes = NO_BYTES;
     private int[] droppedColumnIds = NO_COLUMNS;
     private long readMicros;
+    private ClockGaps clockGaps = ClockGaps.NONE;
     private long newestMicros;
     private int cellCount;
     private int decodedCount;
@@ -82,8 +84,13 @@ public final class StoredRow {
     }
 
     /** A new instance after {@link #load}, with all columns. */
-    public static StoredRow decode(byte @Nullable [] encoded, long nowMicros) {
-        return new StoredRow().load(encoded, nowMicros, NO_COLUMNS);
+    public static StoredRow decode(byte @Nullable [] encoded, long nowMicros, ClockGaps gaps) {
+        return new StoredRow().load(encoded, nowMicros, gaps, NO_COLUMNS);
+    }
+
+    /** A new instance that also shows the expired cells. */
+    public static StoredRow decodeAll(byte @Nullable [] encoded) {
+        return decode(encoded, Long.MIN_VALUE, ClockGaps.NONE);
     }
 
     /** Refuses a row that a later release has written in another format. */
@@ -99,7 +106,7 @@ public final class StoredRow {
      *
      * @param ignoredColumnIds sorted
      */
-    public StoredRow load(byte @Nullable [] encoded, long nowMicros, int[] ignoredColumnIds) {
+    public StoredRow load(byte @Nullable [] encoded, long nowMicros, ClockGaps gaps, int[] ignoredColumnIds) {
         clear();
         if (encoded == null) {
             return this;
@@ -107,6 +114,7 @@ public final class StoredRow {
         checkFormat(encoded);
         bytes = encoded;
         readMicros = nowMicros;
+        clockGaps = gaps;
         droppedColumnIds = ignoredColumnIds;
         newestMicros = reader.reset(encoded, HEADER_LENGTH - Long.BYTES).readLong();
         decodeFirstCells();
@@ -116,7 +124,7 @@ public final class StoredRow {
 
     /** Shows the current cells of {@code other}, also after that is cleared. */
     void copyFrom(StoredRow other) {
-        load(other.cellCount == 0 ? null : other.bytes, other.readMicros, other.droppedColumnIds);
+        load(other.cellCount == 0 ? null : other.bytes, other.readMicros, other.clockGaps, other.droppedColumnIds);
     }
 
     /** Empties the row, and releases the array that its cells refer to. */
@@ -147,17 +155,21 @@ public final class StoredRow {
         return encoded.length == HEADER_LENGTH;
     }
 
+    /** False for a table row in an unknown format. */
+    public static boolean hasTtl(byte[] encoded) {
+        return encoded[0] == FORMAT_VERSION && (encoded[ROW_FLAGS_OFFSET] & Cell.HAS_TTL) != 0;
+    }
+
     /** Whether a cell of the table row {@code encoded} expires after {@code afterMicros} and by {@code byMicros}. */
-    public static boolean expiresBetween(byte[] encoded, long afterMicros, long byMicros) {
-        return encoded[0] == FORMAT_VERSION
-                && (encoded[ROW_FLAGS_OFFSET] & Cell.HAS_TTL) != 0
-                && decode(encoded, afterMicros).getAllCells().stream()
-                        .anyMatch(cell -> cell.getRemainingMicros(byMicros) <= 0);
+    public static boolean expiresBetween(byte[] encoded, long afterMicros, long byMicros, ClockGaps gaps) {
+        return hasTtl(encoded)
+                && decode(encoded, afterMicros, gaps).getAllCells().stream()
+                        .anyMatch(cell -> cell.getRemainingMicros(byMicros, gaps) <= 0);
     }
 
     /** The table row {@code encoded} with its write and expiry times moved by {@code micros}, if a cell has a TTL. */
     public static byte[] shiftIfExpiring(byte[] encoded, long micros) {
-        if (!expiresBetween(encoded, Long.MIN_VALUE, Long.MAX_VALUE - 1)) {
+        if (!hasTtl(encoded)) {
             return encoded;
         }
         ByteBuffer shifted = ByteBuffer.wrap(encoded.clone());
@@ -168,18 +180,17 @@ public final class StoredRow {
     /** Whether the table row {@code encoded} has a TTL, and a wrong clock of release 0.4.0 has dated it after {@code nowMicros}. */
     public static boolean isPostdated(byte[] encoded, long nowMicros, boolean checksOnlyTtlCells) {
         long maxWriteMicros = Timestamp.toClusterMicros(nowMicros) + MAX_RESTORED_LEAD_MICROS;
-        return encoded[0] == FORMAT_VERSION
-                && (encoded[ROW_FLAGS_OFFSET] & Cell.HAS_TTL) != 0
+        return hasTtl(encoded)
                 && ByteBuffer.wrap(encoded).getLong(HEADER_LENGTH - Long.BYTES) > maxWriteMicros
                 && (!checksOnlyTtlCells
-                        || decode(encoded, nowMicros).getAllCells().stream()
+                        || decodeAll(encoded).getAllCells().stream()
                                 .anyMatch(cell -> cell.getTtlSeconds() > 0 && cell.getWriteMicros() > maxWriteMicros));
     }
 
     /** The table row {@code encoded} without its expired cells, and with no write time after {@code nowMicros}, so that each TTL runs. */
-    public static byte[] clampWriteTimes(byte[] encoded, long nowMicros, boolean clampsOnlyTtlCells) {
+    public static byte[] clampWriteTimes(byte[] encoded, long nowMicros, ClockGaps gaps, boolean clampsOnlyTtlCells) {
         RowEncoder encoder = new RowEncoder();
-        for (Cell cell : decode(encoded, nowMicros).getAllCells()) {
+        for (Cell cell : decode(encoded, nowMicros, gaps).getAllCells()) {
             long writeMicros = clampsOnlyTtlCells && cell.getTtlSeconds() == 0
                     ? cell.getWriteMicros()
                     : Math.min(cell.getWriteMicros(), Timestamp.toClusterMicros(nowMicros));
@@ -280,7 +291,7 @@ public final class StoredRow {
         return StructType.pack(fields);
     }
 
-    private List<Cell> getAllCells() {
+    public List<Cell> getAllCells() {
         return new CellList(cellCount, this::getCell);
     }
 
@@ -314,7 +325,8 @@ public final class StoredRow {
     }
 
     private boolean isVisible(Cell cell) {
-        return cell.getRemainingMicros(readMicros) > 0 && Arrays.binarySearch(droppedColumnIds, cell.getColumnId()) < 0;
+        return cell.getRemainingMicros(readMicros, clockGaps) > 0
+                && Arrays.binarySearch(droppedColumnIds, cell.getColumnId()) < 0;
     }
 
     private int getColumnId(int index) {

@@ -13,6 +13,8 @@ import io.rondo.protocol.api.Database;
 import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.api.ReadResult;
 import io.rondo.protocol.bytes.ByteReader;
+import io.rondo.protocol.host.Clock;
+import io.rondo.protocol.ring.ClockGaps;
 import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Page;
 import io.rondo.protocol.row.Row;
@@ -53,6 +55,7 @@ final class ConsistentReads {
      */
     static void scan(
             Database database,
+            Clock clock,
             Span span,
             int maxBytes,
             int tableId,
@@ -71,7 +74,7 @@ final class ConsistentReads {
                     List<Span> unsettled = new ArrayList<>();
                     for (Row row : page.rows()) {
                         if (Partition.getTableId(row.key()) == tableId
-                                && isUnsettled(row, result)
+                                && isUnsettled(row, result, clock)
                                 && (unsettled.isEmpty() || !containsKey(unsettled.getLast(), row.key()))) {
                             unsettled.add(
                                     readsStaticRows
@@ -85,17 +88,18 @@ final class ConsistentReads {
                     } else {
                         readByCommand(
                                 database,
+                                clock,
                                 unsettled,
-                                Callbacks.map(callback, settled -> replaceRows(result, unsettled, settled)));
+                                Callbacks.map(callback, settled -> replaceRows(result, unsettled, settled, clock)));
                     }
                 }));
     }
 
     /** Reads spans of one partition at one instant. The result may lack the pages of the last spans. */
-    static void readPartition(Database database, List<Span> spans, Callback<ReadResult> callback) {
+    static void readPartition(Database database, Clock clock, List<Span> spans, Callback<ReadResult> callback) {
         database.read(spans, Callbacks.then(callback, result -> {
-            if (hasUnsettledRow(result)) {
-                readByCommand(database, spans, callback);
+            if (hasUnsettledRow(result, clock)) {
+                readByCommand(database, clock, spans, callback);
             } else {
                 callback.onSuccess(result);
             }
@@ -103,7 +107,7 @@ final class ConsistentReads {
     }
 
     /** Reads table rows of any tokens at one instant. The result may lack the pages of the last spans. */
-    static void readByCommand(Database database, List<Span> spans, Callback<ReadResult> callback) {
+    static void readByCommand(Database database, Clock clock, List<Span> spans, Callback<ReadResult> callback) {
         List<Span> limited = spans.stream()
                 .map(span -> PartitionSpans.limit(
                         span, span.isReversed(), span.rowLimit(), Math.min(span.byteLimit(), Limits.MAX_REQUEST_BYTES)))
@@ -117,7 +121,7 @@ final class ConsistentReads {
             @Override
             public void onFailure(Failure failure) {
                 if (failure == Failure.DISK_FULL && isSingleToken(limited)) {
-                    readAfterBarrier(database, limited, callback);
+                    readAfterBarrier(database, clock, limited, callback);
                 } else {
                     callback.onFailure(failure);
                 }
@@ -126,11 +130,12 @@ final class ConsistentReads {
     }
 
     /** A replica of a release before 0.6.0 starts no barrier, so its result can remain unsettled. */
-    private static void readAfterBarrier(Database database, List<Span> spans, Callback<ReadResult> callback) {
+    private static void readAfterBarrier(
+            Database database, Clock clock, List<Span> spans, Callback<ReadResult> callback) {
         BoundedQuery query = new BoundedQuery(spans, Limits.MAX_REQUEST_BYTES, false, true);
         database.read(query.encodeSpans(), Callbacks.then(callback, untrimmed -> {
             ReadResult result = query.trimResult(untrimmed);
-            if (hasUnsettledRow(result)) {
+            if (hasUnsettledRow(result, clock)) {
                 callback.onFailure(Failure.DISK_FULL);
             } else {
                 callback.onSuccess(result);
@@ -148,11 +153,11 @@ final class ConsistentReads {
     }
 
     /** Whether the read of table rows that gave {@code result} must be repeated by {@link #readByCommand}. */
-    static boolean hasUnsettledRow(ReadResult result) {
+    static boolean hasUnsettledRow(ReadResult result, Clock clock) {
         for (int pageIndex = 0; pageIndex < result.pages().size(); pageIndex++) {
             List<Row> rows = result.pages().get(pageIndex).rows();
             for (int index = 0; index < rows.size(); index++) {
-                if (isUnsettled(rows.get(index), result)) {
+                if (isUnsettled(rows.get(index), result, clock)) {
                     return true;
                 }
             }
@@ -160,8 +165,14 @@ final class ConsistentReads {
         return false;
     }
 
-    private static boolean isUnsettled(Row row, ReadResult result) {
-        return StoredRow.expiresBetween(row.value(), result.committedMicros(), result.observedMicros());
+    /** The gaps with which the rows of {@code result} are judged. */
+    static ClockGaps getGaps(ReadResult result, Clock clock) {
+        return clock.getGaps().selectEndedBy(result.observedMicros());
+    }
+
+    private static boolean isUnsettled(Row row, ReadResult result, Clock clock) {
+        return StoredRow.expiresBetween(
+                row.value(), result.committedMicros(), result.observedMicros(), getGaps(result, clock));
     }
 
     /** The part of the partition of {@code key} that lies between {@code start} and {@code end}. */
@@ -176,7 +187,7 @@ final class ConsistentReads {
     }
 
     /** Replaces the rows in {@code spans} by the unexpired cells in {@code settled}, and ends the page where that is incomplete. */
-    private static ReadResult replaceRows(ReadResult original, List<Span> spans, ReadResult settled) {
+    private static ReadResult replaceRows(ReadResult original, List<Span> spans, ReadResult settled, Clock clock) {
         Page page = original.pages().getFirst();
         NavigableMap<byte[], byte[]> rows = new TreeMap<>(Keys.ORDER);
         page.rows().forEach(row -> rows.put(row.key(), row.value()));
@@ -188,11 +199,12 @@ final class ConsistentReads {
             // A deleted row stays as an empty one, because a truncated page ends at its last key.
             spans.get(index)
                     .selectFrom(rows)
-                    .replaceAll((_, _) -> StoredRow.decode(null, 0).encode());
+                    .replaceAll((_, _) -> StoredRow.decodeAll(null).encode());
             for (Row row : replacement.rows()) {
                 rows.put(
                         row.key(),
-                        StoredRow.decode(row.value(), settled.committedMicros()).encode());
+                        StoredRow.decode(row.value(), settled.committedMicros(), getGaps(settled, clock))
+                                .encode());
             }
             if (replacement.isTruncated()) {
                 end = Keys.getSuccessor(replacement.rows().getLast().key());

@@ -6,6 +6,7 @@ import io.rondo.cql.plan.PeakBytes;
 import io.rondo.protocol.api.Callback;
 import io.rondo.protocol.api.Database;
 import io.rondo.protocol.api.ReadResult;
+import io.rondo.protocol.host.Clock;
 import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Page;
 import io.rondo.protocol.row.Span;
@@ -35,6 +36,7 @@ final class OptimisticSnapshot {
     private static final int MAX_ATTEMPT_COUNT = 4;
 
     private final Database database;
+    private final Clock clock;
     private final List<Span> spans;
     private final PeakBytes rowBytes;
     private final Callback<ReadResult> callback;
@@ -46,8 +48,10 @@ final class OptimisticSnapshot {
     private final Map<Long, ReadResult> resultsByToken = new HashMap<>();
     private int attemptCount;
 
-    private OptimisticSnapshot(Database database, List<Span> spans, PeakBytes rowBytes, Callback<ReadResult> callback) {
+    private OptimisticSnapshot(
+            Database database, Clock clock, List<Span> spans, PeakBytes rowBytes, Callback<ReadResult> callback) {
         this.rowBytes = rowBytes;
+        this.clock = clock;
         this.database = database;
         this.spans = spans;
         this.callback = callback;
@@ -57,14 +61,15 @@ final class OptimisticSnapshot {
     }
 
     /** As {@link ConsistentReads#readByCommand}, to which it falls back if the tokens keep changing. */
-    static void read(Database database, List<Span> spans, PeakBytes rowBytes, Callback<ReadResult> callback) {
-        OptimisticSnapshot snapshot = new OptimisticSnapshot(database, spans, rowBytes, callback);
+    static void read(
+            Database database, Clock clock, List<Span> spans, PeakBytes rowBytes, Callback<ReadResult> callback) {
+        OptimisticSnapshot snapshot = new OptimisticSnapshot(database, clock, spans, rowBytes, callback);
         snapshot.readRows(List.copyOf(snapshot.tokens));
     }
 
     private void readRows(List<Long> staleTokens) {
         if (tokens.size() > MAX_TOKEN_COUNT || ++attemptCount > MAX_ATTEMPT_COUNT) {
-            ConsistentReads.readByCommand(database, spans, callback);
+            ConsistentReads.readByCommand(database, clock, spans, callback);
             return;
         }
         readTokens(staleTokens, token -> requireNonNull(spansByToken.get(token)), results -> {

@@ -12,6 +12,7 @@ import io.rondo.cql.row.Slice;
 import io.rondo.cql.schema.Column;
 import io.rondo.cql.term.Bindings;
 import io.rondo.protocol.api.ReadResult;
+import io.rondo.protocol.ring.ClockGaps;
 import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Row;
 import java.util.ArrayList;
@@ -102,7 +103,8 @@ final class ResultBuilder {
                 return false;
             }
         }
-        view.load(stored.key(), stored.value(), source.committedMicros());
+        ClockGaps gaps = bound.bindings().getClockGaps(timeMicros);
+        view.load(stored.key(), stored.value(), source.committedMicros(), gaps);
         if (view.isClusteredRowLive()) {
             partitionHasRows = true;
             addView();
@@ -153,7 +155,7 @@ final class ResultBuilder {
         partitionHasRows = state != null;
         partitionCount = state == null ? 0 : state.partitionReturnedCount();
         if (state != null) {
-            view.load(state.lastKey(), null, 0);
+            view.load(state.lastKey(), null, 0, ClockGaps.NONE);
         }
     }
 

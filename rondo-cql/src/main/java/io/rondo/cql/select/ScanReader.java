@@ -127,7 +127,7 @@ final class ScanReader implements Callback<List<ReadResult>> {
                         new ReadResult(
                                 List.of(result.pages().getLast()), result.committedMicros(), result.observedMicros()),
                         source.hasRestartedPartition() ? 1 : ReclaimCommand.MIN_INTERVAL_ROWS,
-                        execution.supportsRelease06()));
+                        execution));
             }
             if (commands.isEmpty() && source.hasRestartedPartition()) {
                 pruneDroppedCells(results.getFirst().pages().getLast());

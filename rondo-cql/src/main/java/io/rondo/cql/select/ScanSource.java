@@ -12,6 +12,7 @@ import io.rondo.cql.where.TokenRange;
 import io.rondo.protocol.api.Callback;
 import io.rondo.protocol.api.Database;
 import io.rondo.protocol.api.ReadResult;
+import io.rondo.protocol.host.Clock;
 import io.rondo.protocol.ring.Ranges;
 import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Page;
@@ -41,6 +42,7 @@ final class ScanSource {
     private static final int MAX_SPAN_ROWS = Limits.MAX_REQUEST_PARTITIONS;
 
     private final Ranges ranges;
+    private final Clock clock;
     private final PeakBytes rowBytes;
     private final int tableId;
     private final int group;
@@ -68,6 +70,7 @@ final class ScanSource {
 
     ScanSource(Query query, TokenRange tokens, Execution execution, @Nullable PagingState state) {
         this.ranges = execution.getRanges();
+        this.clock = execution.getClock();
         this.rowBytes = new PeakBytes(execution::addWorkingBytes);
         this.tableId = query.layout().table().id();
         this.group = execution.isUpgradeComplete() ? tableId : Keys.NO_GROUP;
@@ -121,6 +124,7 @@ final class ScanSource {
             fetched.add(new Span(position, Slice.getPrefixEnd(resumedPartition.prefix()), false, rowLimit, byteLimit));
             ConsistentReads.readPartition(
                     database,
+                    clock,
                     List.of(resumedPartition.getSpan(Slice.STATIC_ROW), fetched.getFirst()),
                     Callbacks.map(callback, List::of));
             return;
@@ -139,6 +143,7 @@ final class ScanSource {
                 rowBytes,
                 (index, next) -> ConsistentReads.scan(
                         database,
+                        clock,
                         spans.get(index),
                         index > 0 ? maxReadAheadBytes : Span.UNLIMITED,
                         tableId,
@@ -200,7 +205,7 @@ final class ScanSource {
         Row staticRow = staticRows.isEmpty()
                 ? new Row(
                         partition.getKey(Slice.STATIC_ROW.start()),
-                        StoredRow.decode(null, 0).encode())
+                        StoredRow.decodeAll(null).encode())
                 : staticRows.getFirst();
         Page page = result.pages().getLast();
         if (hasRestartedPartition()) {

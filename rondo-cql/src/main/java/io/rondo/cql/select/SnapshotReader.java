@@ -137,8 +137,8 @@ final class SnapshotReader implements Callback<ReadResult> {
             onFailure(Failure.TIMEOUT);
             return;
         }
-        if (ConsistentReads.hasUnsettledRow(result)) {
-            ConsistentReads.readByCommand(execution.getDatabase(), fetchedSpans, this);
+        if (ConsistentReads.hasUnsettledRow(result, execution.getClock())) {
+            ConsistentReads.readByCommand(execution.getDatabase(), execution.getClock(), fetchedSpans, this);
             return;
         }
         ResultBuilder builder = ResultBuilder.take(query);
@@ -156,8 +156,8 @@ final class SnapshotReader implements Callback<ReadResult> {
             execution.complete(page);
             builder.release();
             if (fetchCount > 1 && execution.isUpgradeComplete()) {
-                List<ReclaimCommand> commands = ExpiredRows.createCommands(
-                        fetchedSpans, result, ReclaimCommand.MIN_INTERVAL_ROWS, execution.supportsRelease06());
+                List<ReclaimCommand> commands =
+                        ExpiredRows.createCommands(fetchedSpans, result, ReclaimCommand.MIN_INTERVAL_ROWS, execution);
                 ExpiredRows.submitInTurn(execution.getDatabase(), commands.iterator(), _ -> {});
             }
         } else if (fetchCount >= MAX_FETCH_COUNT) {
@@ -192,7 +192,7 @@ final class SnapshotReader implements Callback<ReadResult> {
     /** Deleting a long run of expired rows takes the place of higher limits once those cannot rise. */
     private void reclaimAndFetch(ReadResult result) {
         List<ReclaimCommand> commands = reclaimCount < MAX_RECLAIM_COUNT && execution.isUpgradeComplete()
-                ? ExpiredRows.createCommands(fetchedSpans, result, MIN_RECLAIMED_ROWS, execution.supportsRelease06())
+                ? ExpiredRows.createCommands(fetchedSpans, result, MIN_RECLAIMED_ROWS, execution)
                 : List.of();
         deferredCommands = canDeferDeletions(result) ? commands : List.of();
         if (commands.isEmpty() || !deferredCommands.isEmpty()) {
@@ -339,10 +339,11 @@ final class SnapshotReader implements Callback<ReadResult> {
             // That takes one round trip, and a small result delays no other transaction.
             ConsistentReads.readByCommand(
                     new BoundedDatabase(execution.getDatabase(), execution::supportsRelease06, MAX_UNRESERVED_BYTES),
+                    execution.getClock(),
                     fetchedSpans,
                     this);
         } else {
-            OptimisticSnapshot.read(execution.getDatabase(), fetchedSpans, rowBytes, this);
+            OptimisticSnapshot.read(execution.getDatabase(), execution.getClock(), fetchedSpans, rowBytes, this);
         }
     }
 

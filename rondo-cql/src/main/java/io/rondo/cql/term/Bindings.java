@@ -9,6 +9,7 @@ import io.rondo.cql.priority.Costs;
 import io.rondo.cql.row.Limits;
 import io.rondo.cql.row.RowView;
 import io.rondo.cql.type.JsonWriter;
+import io.rondo.protocol.ring.ClockGaps;
 import java.util.List;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
@@ -147,6 +148,11 @@ public final class Bindings {
 
     byte @Nullable [] getComputedValue(int index) {
         return computedValues.get(index);
+    }
+
+    /** The gaps with which rows that were read at {@code timeMicros} are judged. */
+    public ClockGaps getClockGaps(long timeMicros) {
+        return execution.getClock().getGaps().selectEndedBy(timeMicros);
     }
 
     long getRowTimeMicros() {

@@ -22,6 +22,7 @@ import io.rondo.cql.type.NanValues;
 import io.rondo.cql.type.NativeType;
 import io.rondo.cql.type.SetType;
 import io.rondo.cql.type.Values;
+import io.rondo.protocol.ring.ClockGaps;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -185,9 +186,12 @@ final class FunctionCalls {
             if (cell == null || (isTtl && cell.getTtlSeconds() == 0)) {
                 return null;
             }
-            long remainingSeconds = Math.ceilDiv(cell.getRemainingMicros(bindings.getRowTimeMicros()), 1_000_000);
+            long timeMicros = bindings.getRowTimeMicros();
+            ClockGaps gaps = bindings.getClockGaps(timeMicros);
+            long remainingMicros = Math.min(
+                    cell.getRemainingMicros(timeMicros, gaps), cell.getRemainingMicros(cell.getWriteMicros(), gaps));
             return isTtl
-                    ? Values.ofInt(Math.clamp(remainingSeconds, 1, cell.getTtlSeconds()))
+                    ? Values.ofInt(Math.clamp(Math.ceilDiv(remainingMicros, 1_000_000), 1, Limits.MAX_TTL_SECONDS))
                     : Values.ofLong(cell.getWriteMicros());
         });
     }

@@ -16,6 +16,7 @@ import io.rondo.cql.type.ColumnSpec;
 import io.rondo.cql.type.NativeType;
 import io.rondo.cql.type.Values;
 import io.rondo.protocol.bytes.ByteView;
+import io.rondo.protocol.ring.ClockGaps;
 import io.rondo.protocol.row.Keys;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -95,7 +96,7 @@ final class ConditionalResults {
             if (!view.isInPartitionOf(key)) {
                 view.reset(layout);
             }
-            view.load(key, value, Long.MIN_VALUE);
+            view.load(key, value, Long.MIN_VALUE, ClockGaps.NONE);
             if (view.hasClusteredRow() || showsStaticRowAlone(view, existingRows.higherKey(key))) {
                 rows.addValue(ByteView.of(FALSE));
                 columns.forEach(column -> rows.addValue(view.findValue(column)));

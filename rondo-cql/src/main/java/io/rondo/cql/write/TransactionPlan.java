@@ -34,6 +34,7 @@ import io.rondo.cql.type.Elements;
 import io.rondo.cql.where.RightOperands;
 import io.rondo.protocol.api.ReadResult;
 import io.rondo.protocol.bytes.ByteView;
+import io.rondo.protocol.ring.ClockGaps;
 import io.rondo.protocol.row.Span;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -205,7 +206,7 @@ public final class TransactionPlan extends CommandPlan {
         for (int index = let.rowIndex() + (let.readsStaticRow() ? 1 : 0); index >= let.rowIndex(); index--) {
             byte[] value = result.rows().get(index);
             if (value != null) {
-                view.load(targets.get(index).key(), value, Long.MIN_VALUE);
+                view.load(targets.get(index).key(), value, Long.MIN_VALUE, ClockGaps.NONE);
             }
         }
         return view;

@@ -11,6 +11,7 @@ import io.rondo.cql.testing.TestSession;
 import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.api.WriteOrigin;
 import io.rondo.protocol.host.StorageUsage;
+import io.rondo.protocol.ring.ClockGaps;
 import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Page;
 import io.rondo.protocol.row.Span;
@@ -174,7 +175,7 @@ final class SweeperTest {
     void keepsRowsThatWereWrittenAfterTheRead() {
         IntStream.range(0, 300).forEach(item -> insertItem(0, 2 * item, "TTL 1"));
         database.advanceSeconds(2);
-        List<ReclaimCommand> commands = new Garbage(database.getClusterMicros(), 0, _ -> false, true)
+        List<ReclaimCommand> commands = new Garbage(database.getClusterMicros(), ClockGaps.NONE, 0, _ -> false, true)
                 .createCommands(
                         Span.ofInterval(Keys.getTokenStart(Long.MIN_VALUE), Keys.getTokenEnd(Long.MAX_VALUE)),
                         new Page(database.getRows(), false),

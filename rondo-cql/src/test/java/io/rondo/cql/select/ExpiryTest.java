@@ -34,6 +34,26 @@ final class ExpiryTest {
     }
 
     @Test
+    void clockGapCountsOnlyForCellsBeforeTheOutage() {
+        session.run("INSERT INTO leases (name, slot, owner) VALUES ('a', 0, 'x') USING TTL 100");
+        database.advanceSeconds(1);
+        long outageMicros = database.getClusterMicros();
+        database.advanceSeconds(1);
+        session.run("INSERT INTO leases (name, slot, owner) VALUES ('a', 1, 'x') USING TTL 100");
+        session.run("INSERT INTO leases (name, slot, owner) VALUES ('a', 2, 'x') USING TTL 5");
+        database.advanceSeconds(10);
+
+        database.addGap(outageMicros, 3600);
+
+        assertThat(session.run("SELECT slot, ttl(owner) FROM leases")).containsExactly("1, 90");
+        assertThat(session.run("UPDATE leases SET tags = {1} WHERE name = 'a' AND slot = 1 IF owner = 'x'")).containsExactly("true");
+        database.advanceSeconds(89);
+        assertThat(session.run("SELECT slot, owner FROM leases WHERE name = 'a'")).containsExactly("1, 'x'");
+        database.advanceSeconds(1);
+        assertThat(session.run("SELECT slot, owner FROM leases WHERE name = 'a'")).containsExactly("1, null");
+    }
+
+    @Test
     void readSeesExpiryWhileNoReplicaCanStoreATransaction() {
         session.run("INSERT INTO leases (name, slot) VALUES ('a', 0) USING TTL 10");
         database.advanceSeconds(10);

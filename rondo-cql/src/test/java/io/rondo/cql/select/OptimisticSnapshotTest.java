@@ -64,18 +64,23 @@ final class OptimisticSnapshotTest {
         List<Span> spans = List.of(Span.ofKey(Keys.getTokenStart(1)), Span.ofKey(Keys.getTokenStart(2)));
         List<Long> boundsMicros = new ArrayList<>();
 
-        OptimisticSnapshot.read(new FixedDatabase(resultsByToken), spans, new PeakBytes(_ -> {}), new Callback<>() {
-            @Override
-            public void onSuccess(ReadResult result) {
-                boundsMicros.add(Timestamp.toClusterMicros(result.committedMicros()));
-                boundsMicros.add(Timestamp.toClusterMicros(result.observedMicros()));
-            }
+        OptimisticSnapshot.read(
+                new FixedDatabase(resultsByToken),
+                new CheckedDatabase(),
+                spans,
+                new PeakBytes(_ -> {}),
+                new Callback<>() {
+                    @Override
+                    public void onSuccess(ReadResult result) {
+                        boundsMicros.add(Timestamp.toClusterMicros(result.committedMicros()));
+                        boundsMicros.add(Timestamp.toClusterMicros(result.observedMicros()));
+                    }
 
-            @Override
-            public void onFailure(Failure failure) {
-                throw new AssertionError(failure);
-            }
-        });
+                    @Override
+                    public void onFailure(Failure failure) {
+                        throw new AssertionError(failure);
+                    }
+                });
 
         assertThat(boundsMicros).containsExactly(100L, 400L);
     }

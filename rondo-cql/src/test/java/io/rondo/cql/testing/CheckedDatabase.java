@@ -1,5 +1,6 @@
 package io.rondo.cql.testing;
 
+import io.rondo.protocol.ring.ClockGaps;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rondo.cql.command.Commands;
@@ -45,6 +46,7 @@ public final class CheckedDatabase implements Database, Clock {
     private long calendarOffsetMicros;
     private long timestampLeadMicros;
     private long lossMicros;
+private ClockGaps gaps = ClockGaps.NONE;
     private int readCount;
     private int maxReadRowCount = Integer.MAX_VALUE;
     private long fetchedBytes;
@@ -61,6 +63,18 @@ public final class CheckedDatabase implements Database, Clock {
 
     public void advanceSeconds(long seconds) {
         nowMicros += seconds * 1_000_000;
+    }
+
+    /** Skips {@code seconds}, which do not count for the cells that were written after {@code outageMicros}. */
+    public void addGap(long outageMicros, long seconds) {
+        long startMicros = nowMicros;
+        advanceSeconds(seconds);
+        gaps = gaps.appendGaps(List.of(new ClockGaps.Gap(1, outageMicros, startMicros, nowMicros)));
+    }
+
+    @Override
+    public ClockGaps getGaps() {
+        return gaps;
     }
 
     public void setCalendarOffsetSeconds(long seconds) {
@@ -253,6 +267,8 @@ public final class CheckedDatabase implements Database, Clock {
             this.command = command;
             command.getReads().forEach(span -> readStarts.add(span.start()));
         }
+
+@Override public ClockGaps getClockGaps() { return gaps; }
 
         @Override
         public byte[] get(byte[] key) {

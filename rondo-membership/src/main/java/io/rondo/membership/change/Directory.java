@@ -10,11 +10,13 @@ import io.rondo.membership.runtime.Context;
 import io.rondo.membership.state.AdminResult;
 import io.rondo.membership.state.ClusterState;
 import io.rondo.membership.state.Node;
+import io.rondo.protocol.ring.ClockGaps.Gap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** Handles requests to change the node directory: those of operators, and those of nodes that ask to join. */
 public final class Directory {
@@ -43,6 +45,18 @@ public final class Directory {
 
     public void cancel(int nodeId, Consumer<AdminResult> callback) {
         updater.submit(editor -> rules.cancel(editor, nodeId), callback);
+    }
+
+    /** Implements {@code GapWriter}. */
+    public void addClockGaps(int baseEpoch, Supplier<List<Gap>> gaps, Runnable callback) {
+        updater.submit(
+                editor -> {
+                    if (editor.getBase().getEpoch() == baseEpoch) {
+                        editor.setNewClockGaps(gaps.get());
+                    }
+                    return AdminResult.accept("");
+                },
+                _ -> callback.run());
     }
 
     public void onJoinRequest(Envelope envelope, JoinRequest request) {

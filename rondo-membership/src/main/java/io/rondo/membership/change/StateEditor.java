@@ -10,6 +10,7 @@ import io.rondo.membership.state.Node;
 import io.rondo.membership.state.NodeDescriptor;
 import io.rondo.membership.state.NodeState;
 import io.rondo.membership.state.Plan;
+import io.rondo.protocol.ring.ClockGaps.Gap;
 import io.rondo.protocol.ring.Loss;
 import io.rondo.protocol.ring.NodeSet;
 import io.rondo.protocol.ring.Placement;
@@ -41,6 +42,7 @@ final class StateEditor {
     private final List<Placement> placements;
     private final ArrayDeque<UUID> departedHostIds;
     private final ArrayDeque<Departure> departures;
+    private List<Gap> newClockGaps = List.of();
     private int nextNodeId;
     private OptionalInt drainingRelease;
     private boolean isPlanStale;
@@ -129,6 +131,11 @@ final class StateEditor {
         isChanged |= !placements.set(range, placement).equals(placement);
     }
 
+    void setNewClockGaps(List<Gap> gaps) {
+        newClockGaps = gaps;
+        isChanged |= !gaps.isEmpty();
+    }
+
     void addLoss(long micros, NodeSet nodeIds, BitSet ranges) {
         losses.add(new Loss(epoch, micros, nodeIds, ranges));
         requestPlan();
@@ -162,8 +169,12 @@ final class StateEditor {
 
     ClusterState build() {
         Plan plan = isPlanStale ? createPlan() : base.plan();
-        Topology topology =
-                new Topology(getEpoch(), base.topology().ranges(), List.copyOf(placements), List.copyOf(losses));
+        Topology topology = new Topology(
+                getEpoch(),
+                base.topology().ranges(),
+                List.copyOf(placements),
+                List.copyOf(losses),
+                base.topology().clockGaps().appendGaps(newClockGaps));
         return new ClusterState(
                 base.clusterId(),
                 base.replicationFactor(),

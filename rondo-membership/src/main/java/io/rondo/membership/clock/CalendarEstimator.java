@@ -47,7 +47,8 @@ final class CalendarEstimator {
             if (coversAllZones) {
                 formerCalendars.clearUnrefutedOrigin();
             }
-            clock.setCalendarOrigin(Samples.selectMedian(voters.isEmpty() ? zones : voters, clock.getOriginMicros()));
+            clock.setCalendarOrigin(
+                    Samples.selectMedian(voters.isEmpty() ? zones : voters, clock.getClusterOriginMicros()));
             boolean mayChoose = isEstablished
                     || samples.stream()
                             .allMatch(sample -> sample.pong().wallOffsetMillis().isEmpty());
@@ -91,9 +92,9 @@ final class CalendarEstimator {
 
     /** The zones that agree with the best reference that any zone agrees with. Empty if all zones have jumped. */
     private List<Long> selectVoters(List<Long> zones) {
-        List<Long> voters = selectAgreeing(zones, clock.getOriginMicros());
+        List<Long> voters = selectAgreeing(zones, clock.getClusterOriginMicros());
         if (voters.isEmpty() && Math.abs(clock.getLagMicros()) > MAX_SLEWED_MICROS) {
-            voters = selectMajority(zones, clock.getOriginMicros(), MAX_SLEWED_MICROS / 2);
+            voters = selectMajority(zones, clock.getClusterOriginMicros(), MAX_SLEWED_MICROS / 2);
         }
         if (!voters.isEmpty()) {
             formerCalendars.retainOldest(0);
@@ -160,7 +161,7 @@ final class CalendarEstimator {
 
     private List<Long> computeZoneMedians() {
         return samples.groupWallOrigins().stream()
-                .map(origins -> Samples.selectMedian(origins, clock.getOriginMicros()))
+                .map(origins -> Samples.selectMedian(origins, clock.getClusterOriginMicros()))
                 .toList();
     }
 

@@ -37,6 +37,7 @@ public final class ClockEstimator {
     private final CalendarEstimator calendar;
     private final Confirmation confirmation;
     private final Settlement settlement;
+    private final LagHistory lagHistory;
     private final ClockStepper stepper;
     private final RebaseWindow rebaseWindow;
     private @Nullable SavedTime saved;
@@ -55,7 +56,8 @@ public final class ClockEstimator {
         this.confirmation = new Confirmation(context, samples);
         this.settlement = new Settlement(context, samples);
         this.calendar = new CalendarEstimator(context, samples);
-        this.stepper = new ClockStepper(context, samples, calendar, settlement, this::update);
+        this.lagHistory = new LagHistory(context);
+        this.stepper = new ClockStepper(context, samples, calendar, settlement, lagHistory, this::update);
         this.rebaseWindow = new RebaseWindow(context);
         startClock(firstEstimate.resumeSavedTime());
     }
@@ -103,7 +105,8 @@ public final class ClockEstimator {
                 versions,
                 state,
                 calendar.findWallOffsetMillis(),
-                calendar.isProvisional());
+                calendar.isProvisional(),
+                clock.getGaps().findLastEpoch());
     }
 
     public void addSample(Node peer, Pong pong) {
@@ -132,6 +135,7 @@ public final class ClockEstimator {
             calendar.updateEstimate();
             if (clock.isSettled() && clock.isOwnTimeConfirmed()) {
                 correctOrigin(maxSlewMicros);
+                lagHistory.recordLag(calendar::isUnanimous);
             }
         }
         extendLimit(confirmation.computeLimitMicros(settlement.getBallot()));
@@ -174,10 +178,15 @@ public final class ClockEstimator {
     private void startEnginesIfDue(long nowMicros) {
         startDeadlineMicros = Math.min(startDeadlineMicros, nowMicros + BALLOT_MICROS);
         if ((clock.isSettled() && clock.isOwnTimeConfirmed()) || nowMicros >= startDeadlineMicros) {
-            clock.setCalendarOrigin(clock.getOriginMicros());
+            clock.setCalendarOrigin(clock.getClusterOriginMicros());
             calendar.updateEstimate();
             onReady.run();
         }
+    }
+
+    /** The origin with which cluster time would equal calendar time. */
+    private long getSlewTargetMicros() {
+        return clock.getOriginMicros() + clock.getLagMicros();
     }
 
     /** Slews toward calendar time, as far as the peers allow, and jumps to them if it is further away. */
@@ -185,9 +194,7 @@ public final class ClockEstimator {
         long slewedMicros = clock.getOriginMicros() + Math.clamp(clock.getLagMicros(), -maxSlewMicros, maxSlewMicros);
         long commonMicros = computeCommonOrigin();
         long limitMicros = Math.clamp(
-                clock.getCalendarOriginMicros(),
-                commonMicros - PEER_TOLERANCE_MICROS,
-                commonMicros + PEER_TOLERANCE_MICROS);
+                getSlewTargetMicros(), commonMicros - PEER_TOLERANCE_MICROS, commonMicros + PEER_TOLERANCE_MICROS);
         clock.setTrustedOrigin(
                 Math.clamp(slewedMicros, Math.min(commonMicros, limitMicros), Math.max(commonMicros, limitMicros)));
     }
@@ -199,7 +206,7 @@ public final class ClockEstimator {
     private long computeCommonOrigin() {
         long medianMicros = Samples.selectMedian(computeZoneOrigins(_ -> true), Long.MAX_VALUE);
         long latestMicros = Collections.max(computeZoneOrigins(sample -> !sample.isLegacy()));
-        return Math.max(medianMicros, Math.min(latestMicros, clock.getCalendarOriginMicros()));
+        return Math.max(medianMicros, Math.min(latestMicros, getSlewTargetMicros()));
     }
 
     /** A peer that is unconfirmed, or has not settled the same ballot, will follow this node, and counts with its time. */

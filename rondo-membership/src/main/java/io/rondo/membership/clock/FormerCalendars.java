@@ -56,10 +56,10 @@ final class FormerCalendars {
     /** Oldest first. {@code zoneOrigins} are the wall clocks of the zones. */
     List<Long> resolveOrigins(List<Long> zoneOrigins) {
         if (unresolved != null) {
-            long expectedOrigin = context.clock.getOriginMicros() + unresolved.lagMicros;
+            long expectedOrigin = context.clock.getClusterOriginMicros() + unresolved.lagMicros;
             long zoneOrigin =
                     Collections.min(zoneOrigins, Comparator.comparingLong(origin -> Math.abs(origin - expectedOrigin)));
-            if (unresolved.isCurrentLag(zoneOrigin - context.clock.getOriginMicros())) {
+            if (unresolved.isCurrentLag(zoneOrigin - context.clock.getClusterOriginMicros())) {
                 origins = unresolved.offsetsMicros.stream()
                         .map(offset -> zoneOrigin + offset)
                         .toList();

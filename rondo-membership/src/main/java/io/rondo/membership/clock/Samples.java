@@ -51,14 +51,15 @@ final class Samples {
         zoneCount = hasOneZone ? state.nodes().size() : count;
     }
 
-    /** Returns the new sample, or null if the exchange was too slow. */
+    /** Returns the new sample, or null if the exchange was too slow, or would confirm a time that lacks a gap. */
     @Nullable
     Sample add(Node peer, Pong pong) {
         long nowMicros = context.getNowMicros();
         long roundTripMicros = nowMicros - pong.pingSentMicros();
         if (roundTripMicros < 0
                 || roundTripMicros > MAX_ROUND_TRIP_MICROS
-                || pong.pingSentMicros() < minPingSentMicros) {
+                || pong.pingSentMicros() < minPingSentMicros
+                || pong.gapEpoch() > context.getState().getEpoch()) {
             return null;
         }
         long errorMicros = roundTripMicros / 2;

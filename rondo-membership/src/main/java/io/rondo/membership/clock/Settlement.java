@@ -29,6 +29,7 @@ final class Settlement {
     private long promisedBallot;
     private long ownBallot = -1;
     private long nextBallotMicros;
+    private long requiredBallot;
 
     /** The monotonic time at which a resumed clock has passed every time that this node confirmed before it stopped. */
     private long waitDeadlineMicros;
@@ -65,7 +66,9 @@ final class Settlement {
 
     /** Whether this node lacks a settled time, or one that includes the requested step. */
     boolean needsBallot() {
-        return status != Status.SETTLED || stepOriginMicros > clock.getOriginMicros() + Samples.AGREEMENT_MICROS;
+        return status != Status.SETTLED
+                || ballot < requiredBallot
+                || stepOriginMicros > clock.getOriginMicros() + Samples.AGREEMENT_MICROS;
     }
 
     /** Runs ballots until a time with at least {@code originMicros} is settled, or until {@link #endStep}. */
@@ -75,7 +78,14 @@ final class Settlement {
         nextBallotMicros = 0;
     }
 
+    /** Runs ballots until a new one is settled, which completes or supersedes the time of every earlier one, or until {@link #endStep}. */
+    void requestBallot() {
+        requestStep(NO_STEP);
+        requiredBallot = promisedBallot + 1;
+    }
+
     void endStep() {
+        requiredBallot = 0;
         stepOriginMicros = NO_STEP;
     }
 
@@ -232,7 +242,8 @@ final class Settlement {
             return;
         }
         long originMicros = sample.isPrecise()
-                ? sample.estimateOrigin(ownMicros, clock.getWallOriginMicros())
+                ? sample.estimateOrigin(
+                        ownMicros, clock.getWallOriginMicros() - clock.getGaps().sumLengthMicros())
                 : sample.getLowestOriginMicros();
         setTime(
                 Math.max(originMicros, getUsedOriginMicros()),

@@ -10,6 +10,8 @@ import io.rondo.membership.message.ControlMessage.InitReply;
 import io.rondo.membership.message.ControlMessage.InitRequest;
 import io.rondo.membership.message.ControlMessage.JoinRefusal;
 import io.rondo.membership.message.ControlMessage.JoinRequest;
+import io.rondo.membership.message.ControlMessage.LagReply;
+import io.rondo.membership.message.ControlMessage.LagRequest;
 import io.rondo.membership.message.ControlMessage.Ping;
 import io.rondo.membership.message.ControlMessage.PingRequest;
 import io.rondo.membership.message.ControlMessage.Pong;
@@ -72,7 +74,7 @@ public final class ControlCodec {
                         writeVersions(buffer, pong.versions());
                         if (pong.clockState() != null) {
                             pong.clockState().writeTo(buffer);
-                            writeCalendar(buffer, pong);
+                            writeOptionalFields(buffer, pong);
                         }
                     },
                     buffer -> new Pong(
@@ -82,7 +84,8 @@ public final class ControlCodec {
                             readVersions(buffer),
                             buffer.isReadable() ? ClockState.readFrom(buffer) : null,
                             readWallOffset(buffer),
-                            buffer.isReadable() && buffer.readBoolean())),
+                            buffer.isReadable() && buffer.readBoolean(),
+                            buffer.isReadable() ? Wire.readIntVarint(buffer) : 0)),
             new Format<>(
                     Announcement.class,
                     (buffer, announcement) -> {
@@ -206,7 +209,19 @@ public final class ControlCodec {
                     buffer -> new DrainNotice(
                             Wire.readList(buffer, input -> Map.entry(input.readInt(), input.readInt())).stream()
                                     .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, Math::max)))),
-            new Format<>(DrainAcknowledgement.class, (_, _) -> {}, _ -> new DrainAcknowledgement()));
+            new Format<>(DrainAcknowledgement.class, (_, _) -> {}, _ -> new DrainAcknowledgement()),
+            new Format<>(
+                    LagRequest.class,
+                    (buffer, request) -> buffer.writeLong(request.requestId()).writeInt(request.preparedEpoch()),
+                    buffer -> new LagRequest(buffer.readLong(), buffer.readInt())),
+            new Format<>(
+                    LagReply.class,
+                    (buffer, reply) -> Wire.writeList(
+                            buffer.writeLong(reply.requestId()).writeInt(reply.preparedEpoch()),
+                            reply.levels(),
+                            LagLevel::writeTo),
+                    buffer -> new LagReply(
+                            buffer.readLong(), buffer.readInt(), Wire.readList(buffer, LagLevel::readFrom))));
 
     private static final List<Class<?>> TYPES =
             FORMATS.stream().<Class<?>>map(Format::type).toList();
@@ -240,17 +255,20 @@ public final class ControlCodec {
     }
 
     /** Trailing defaults are omitted. An absent offset before the flag has the length 0. */
-    private static void writeCalendar(ByteBuf buffer, Pong pong) {
+    private static void writeOptionalFields(ByteBuf buffer, Pong pong) {
         OptionalLong offsetMillis = pong.wallOffsetMillis();
-        if (offsetMillis.isPresent() || pong.isCalendarProvisional()) {
+        if (offsetMillis.isPresent() || pong.isCalendarProvisional() || pong.gapEpoch() > 0) {
             Wire.writeBytes(
                     buffer,
                     offsetMillis.isPresent()
                             ? BigInteger.valueOf(offsetMillis.getAsLong()).toByteArray()
                             : new byte[0]);
         }
-        if (pong.isCalendarProvisional()) {
-            buffer.writeBoolean(true);
+        if (pong.isCalendarProvisional() || pong.gapEpoch() > 0) {
+            buffer.writeBoolean(pong.isCalendarProvisional());
+        }
+        if (pong.gapEpoch() > 0) {
+            Wire.writeVarint(buffer, pong.gapEpoch());
         }
     }
 

@@ -26,10 +26,11 @@ public sealed interface ControlMessage {
     /**
      * Answers {@link Ping}.
      *
-     * @param clusterMicros 0 while the sender has no cluster time
+     * @param clusterMicros the continuous time of the sender, or 0 while it has none
      * @param clockState null from release 0.4.0, whose message ends before that field
      * @param wallOffsetMillis how far {@code wallMicros} is ahead of the sender's calendar time, if it has established one
      * @param isCalendarProvisional whether a zone that the sender has not reached may refute that calendar time
+     * @param gapEpoch the epoch of the last clock gap that the sender knows, or 0
      */
     record Pong(
             long pingSentMicros,
@@ -38,16 +39,33 @@ public sealed interface ControlMessage {
             List<Long> versions,
             @Nullable ClockState clockState,
             OptionalLong wallOffsetMillis,
-            boolean isCalendarProvisional)
+            boolean isCalendarProvisional,
+            int gapEpoch)
             implements ControlMessage {
         public Pong withPingSentMicros(long micros) {
             return new Pong(
-                    micros, wallMicros, clusterMicros, versions, clockState, wallOffsetMillis, isCalendarProvisional);
+                    micros,
+                    wallMicros,
+                    clusterMicros,
+                    versions,
+                    clockState,
+                    wallOffsetMillis,
+                    isCalendarProvisional,
+                    gapEpoch);
         }
     }
 
     /** Asks the receiver to ping the sender now, because only a {@link Pong} gives it the sender's cluster time. */
     record PingRequest() implements ControlMessage {}
+
+    /**
+     * Asks when the lag of cluster time has arisen. Since release 0.6.0.
+     *
+     * @param preparedEpoch the epoch in whose successor the sender will try to add gaps, or 0. The receiver stores the highest.
+     */
+    record LagRequest(long requestId, int preparedEpoch) implements ControlMessage {}
+
+    record LagReply(long requestId, int preparedEpoch, List<LagLevel> levels) implements ControlMessage {}
 
     /** Floods changes through the overlay, or repairs a status table whose digest differs. */
     record Announcement(List<Long> versions, List<NodeStatus> statuses) implements ControlMessage {}

@@ -2,12 +2,14 @@ package io.rondo.membership.runtime;
 
 import io.rondo.membership.host.SystemClock;
 import io.rondo.protocol.host.Clock;
+import io.rondo.protocol.ring.ClockGaps;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Cluster time and calendar time, for the engines. Each is the monotonic clock plus an <em>origin</em>: the time at which the
- * monotonic clock was 0. Clocks are compared by their origins, which do not advance. Thread-safe.
+ * monotonic clock was 0. Clocks are compared by their origins, which do not advance. The origin, the limit and the
+ * own time are those of continuous time, which lacks the {@link ClockGaps}. Thread-safe.
  */
 public final class ClusterClock implements Clock {
     /** The confirmed time of a peer, which the engines use while this node's own time is unconfirmed. */
@@ -19,6 +21,7 @@ public final class ClusterClock implements Clock {
     private static final long MIN_WALL_JUMP_MICROS = 500_000;
 
     private final SystemClock system;
+    private volatile ClockGaps gaps = ClockGaps.NONE;
     private volatile long originMicros;
     private volatile long calendarOriginMicros;
     private volatile long medianWallOriginMicros;
@@ -42,6 +45,24 @@ public final class ClusterClock implements Clock {
 
     @Override
     public long getClusterMicros() {
+        return gaps.toClusterMicros(getContinuousMicros());
+    }
+
+    @Override
+    public ClockGaps getGaps() {
+        return gaps;
+    }
+
+    public void setGaps(ClockGaps newGaps) {
+        if (!isTrusted) {
+            // The wall clock, which an untrusted time follows, already includes the gaps.
+            originMicros = getClusterOriginMicros() - newGaps.sumLengthMicros();
+        }
+        gaps = newGaps;
+    }
+
+    @Override
+    public long getContinuousMicros() {
         PeerTime fallback = fallbackTime;
         return fallback == null ? getOwnMicros() : system.getMonotonicMicros() + fallback.originMicros();
     }
@@ -152,7 +173,7 @@ public final class ClusterClock implements Clock {
         long dateMicros = isCalendarEstablished && isSettled
                 ? Math.max(getCalendarMicros(), Math.min(wallMicros, medianMicros))
                 : wallMicros;
-        return Math.max(dateMicros, getOwnMicros());
+        return Math.max(dateMicros, gaps.toClusterMicros(getOwnMicros()));
     }
 
     public void setMedianWallOrigin(long micros) {
@@ -165,7 +186,7 @@ public final class ClusterClock implements Clock {
 
     /** How far cluster time is behind calendar time. */
     public long getLagMicros() {
-        return calendarOriginMicros - originMicros;
+        return calendarOriginMicros - getClusterOriginMicros();
     }
 
     /** Whether the node has chosen its cluster time. Until then both times follow the wall clock of the node's start. */
@@ -175,6 +196,11 @@ public final class ClusterClock implements Clock {
 
     public long getOriginMicros() {
         return originMicros;
+    }
+
+    /** The origin of cluster time, which compares with those of the wall clocks. */
+    public long getClusterOriginMicros() {
+        return originMicros + gaps.sumLengthMicros();
     }
 
     public long getCalendarOriginMicros() {

@@ -74,6 +74,7 @@ public final class Context {
     }
 
     public void setState(ClusterState newState) {
+        clock.setGaps(newState.topology().clockGaps());
         state = newState;
     }
 

@@ -3,6 +3,8 @@ package io.rondo.membership.state;
 import io.netty.buffer.ByteBuf;
 import io.rondo.protocol.api.Register;
 import io.rondo.protocol.codec.Wire;
+import io.rondo.protocol.ring.ClockGaps;
+import io.rondo.protocol.ring.ClockGaps.Gap;
 import io.rondo.protocol.ring.Loss;
 import io.rondo.protocol.ring.NodeSet;
 import io.rondo.protocol.ring.Placement;
@@ -45,10 +47,14 @@ public final class ClusterStateCodec {
                     buffer,
                     state.nodes(),
                     (output, node) -> Wire.writeVarint(output, node.descriptor().release()));
+            List<Gap> gaps = state.topology().clockGaps().gaps();
             // Founders of different releases must encode the first state alike.
-            if (state.drainingRelease().isPresent() || !state.departures().isEmpty()) {
+            if (state.drainingRelease().isPresent() || !state.departures().isEmpty() || !gaps.isEmpty()) {
                 Wire.writeVarint(buffer, state.drainingRelease().orElse(NO_DRAINING_RELEASE));
                 Wire.writeList(buffer, state.departures(), ClusterStateCodec::writeDeparture);
+            }
+            if (!gaps.isEmpty()) {
+                Wire.writeList(buffer, gaps, ClusterStateCodec::writeGap);
             }
         });
     }
@@ -66,19 +72,36 @@ public final class ClusterStateCodec {
             List<NodeSet> goals = readRuns(buffer, ranges.getCount(), ClusterStateCodec::readNodeSet);
             Plan plan = new Plan(goals, Wire.readIntVarint(buffer), Wire.readVarint(buffer));
             List<Loss> losses = List.copyOf(Wire.readList(buffer, ClusterStateCodec::readLoss));
+            List<Node> nodesWithReleases = buffer.isReadable() ? readReleases(buffer, nodes) : nodes;
+            OptionalInt drainingRelease = readDrainingRelease(buffer);
+            List<Departure> departures = readOptionalList(buffer, ClusterStateCodec::readDeparture);
+            ClockGaps gaps = new ClockGaps(readOptionalList(buffer, ClusterStateCodec::readGap));
             return new ClusterState(
                     clusterId,
                     parameters.replicationFactor(),
                     nextNodeId,
-                    buffer.isReadable() ? readReleases(buffer, nodes) : nodes,
+                    nodesWithReleases,
                     departedHostIds,
-                    new Topology(Math.toIntExact(value.version()), ranges, placements, losses),
+                    new Topology(Math.toIntExact(value.version()), ranges, placements, losses, gaps),
                     plan,
-                    readDrainingRelease(buffer),
-                    buffer.isReadable()
-                            ? List.copyOf(Wire.readList(buffer, ClusterStateCodec::readDeparture))
-                            : List.of());
+                    drainingRelease,
+                    departures);
         });
+    }
+
+    private static <T> List<T> readOptionalList(ByteBuf buffer, Function<ByteBuf, T> reader) {
+        return buffer.isReadable() ? List.copyOf(Wire.readList(buffer, reader)) : List.of();
+    }
+
+    private static void writeGap(ByteBuf buffer, Gap gap) {
+        buffer.writeInt(gap.epoch())
+                .writeLong(gap.outageMicros())
+                .writeLong(gap.startMicros())
+                .writeLong(gap.endMicros());
+    }
+
+    private static Gap readGap(ByteBuf buffer) {
+        return new Gap(buffer.readInt(), buffer.readLong(), buffer.readLong(), buffer.readLong());
     }
 
     private static OptionalInt readDrainingRelease(ByteBuf buffer) {

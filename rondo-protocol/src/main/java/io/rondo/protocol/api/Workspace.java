@@ -1,5 +1,6 @@
 package io.rondo.protocol.api;
 
+import io.rondo.protocol.ring.ClockGaps;
 import io.rondo.protocol.row.Page;
 import io.rondo.protocol.row.Span;
 import io.rondo.protocol.row.Write;
@@ -26,5 +27,10 @@ public interface Workspace {
     /** The time before which writes to {@code token} may have been lost with a majority of its replicas, or 0. */
     default long getLossMicros(long token) {
         return 0;
+    }
+
+    /** The gaps in cluster time before the transaction's timestamp. */
+    default ClockGaps getClockGaps() {
+        return ClockGaps.NONE;
     }
 }

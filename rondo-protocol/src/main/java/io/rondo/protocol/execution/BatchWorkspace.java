@@ -1,6 +1,7 @@
 package io.rondo.protocol.execution;
 
 import io.rondo.protocol.api.Workspace;
+import io.rondo.protocol.ring.ClockGaps;
 import io.rondo.protocol.ring.Ring;
 import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Page;
@@ -24,11 +25,13 @@ final class BatchWorkspace implements Workspace {
     private final List<Write> intervalDeletes = new ArrayList<>(0);
 
     private final Ring ring;
+    private final ClockGaps clockGaps;
     private long writtenBytes;
     private long stepCount;
 
-    BatchWorkspace(Ring ring) {
+    BatchWorkspace(Ring ring, int epoch) {
         this.ring = ring;
+        this.clockGaps = ring.getClockGaps().selectForEpoch(epoch);
     }
 
     /** Replaces the input, which is as it was before the transaction. The writes so far stay in effect. */
@@ -79,6 +82,11 @@ final class BatchWorkspace implements Workspace {
     @Override
     public long getLossMicros(long token) {
         return ring.getLossMicros(token);
+    }
+
+    @Override
+    public ClockGaps getClockGaps() {
+        return clockGaps;
     }
 
     /** An upper bound of the bytes of the values of {@link #getWrites}. */

@@ -45,7 +45,7 @@ final class Evaluation {
         this.commit = commit;
         this.ring = ring;
         this.isDropping = isDropping;
-        workspace = new BatchWorkspace(ring);
+        workspace = new BatchWorkspace(ring, commit.id().getEpoch());
         results = new ArrayList<>(program.getCommands().size());
     }
 

@@ -1,5 +1,7 @@
 package io.rondo.protocol.host;
 
+import io.rondo.protocol.ring.ClockGaps;
+
 /** Time sources. No safety rule depends on any. */
 public interface Clock {
     /**
@@ -7,6 +9,16 @@ public interface Clock {
      * date by any amount. One node's estimate may jump in either direction.
      */
     long getClusterMicros();
+
+    /** Cluster time without its gaps. An engine adds those of its own topology. */
+    default long getContinuousMicros() {
+        return getClusterMicros();
+    }
+
+    /** The gaps in {@link #getClusterMicros}, which include those of every engine of the node. */
+    default ClockGaps getGaps() {
+        return ClockGaps.NONE;
+    }
 
     /** The estimate of the date, since the Unix epoch. It follows the wall clocks, so nothing may be deleted because of it. */
     default long getCalendarMicros() {

@@ -119,7 +119,7 @@ public final class Reader {
                 new Callback<>() {
                     @Override
                     public void onSuccess(ReadResult result) {
-                        sendResult(sender, request.readId(), result);
+                        sendResult(sender, request.readId(), request.epoch(), result);
                     }
 
                     @Override
@@ -138,7 +138,7 @@ public final class Reader {
             @Override
             public void onSuccess(ReadResult result) {
                 if (Row.countBytes(result.pages().getFirst().rows()) <= DelegatedRead.MAX_RESULT_BYTES) {
-                    sendResult(sender, probe.readId(), result);
+                    sendResult(sender, probe.readId(), probe.epoch(), result);
                 } else {
                     onProbe(sender, probe);
                 }
@@ -160,7 +160,11 @@ public final class Reader {
         }
     }
 
-    private void sendResult(Address receiver, long readId, ReadResult result) {
+    private void sendResult(Address receiver, long readId, int epoch, ReadResult result) {
+        if (ring.predatesClockGap(epoch)) {
+            sendRefusal(receiver, readId);
+            return;
+        }
         boolean knowsFrontier = outbox.getMessageVersion(receiver.nodeId()) >= ForwardedResult.FRONTIER_VERSION;
         outbox.send(
                 receiver,
@@ -174,6 +178,7 @@ public final class Reader {
 
     boolean canAnswerProbe(RangeState range, Probe probe) {
         return probe.epoch() >= range.getFenceEpoch()
+                && !ring.predatesClockGap(probe.epoch())
                 && handshake.isReady(range, ring.getShards(range.getIndex(), probe.epoch()));
     }
 

@@ -251,6 +251,10 @@ public final class Acceptor {
             refuseFenced(sender, range, id, token);
             return null;
         }
+        if (ring.predatesClockGap(id.getEpoch())) {
+            sendRefusal(sender, id, Ballot.ZERO, token, new Refusal.StaleEpoch(ring.getEpoch()));
+            return null;
+        }
         if (request.schemaVersion() < schemaFence.getAsLong()) {
             sendRefusal(sender, id, Ballot.ZERO, token, new Refusal.StaleSchema());
             return null;

@@ -18,6 +18,7 @@ public final class Ring {
     private final int[] placementEpochs;
     private final BitSet holderIds = new BitSet();
     private Topology topology;
+    private int gapEpoch;
     /** Whether any range is in its cleanup phase. Saves each transaction the cache miss on its placement. */
     private boolean hasCleanup;
 
@@ -32,6 +33,7 @@ public final class Ring {
     public void setTopology(Topology topology) {
         this.topology = topology;
         Arrays.setAll(placementEpochs, range -> topology.getPlacement(range).epoch());
+        gapEpoch = topology.clockGaps().findLastEpoch();
         Arrays.fill(currentShards, null);
         distinctShards.clear();
         holderIds.clear();
@@ -72,8 +74,18 @@ public final class Ring {
         return topology.getPlacement(range);
     }
 
+    /** The epoch of the messages about {@code range}. It includes the clock gaps, so that no replica gets a later time without them. */
     public int getPlacementEpoch(int range) {
-        return placementEpochs[range];
+        return Math.max(placementEpochs[range], gapEpoch);
+    }
+
+    public ClockGaps getClockGaps() {
+        return topology.clockGaps();
+    }
+
+    /** Whether a request of {@code epoch} would judge expiry without a gap that this engine's timestamps include. */
+    public boolean predatesClockGap(int epoch) {
+        return epoch < gapEpoch;
     }
 
     /** The shards of new transactions and reads. */
@@ -161,7 +173,7 @@ public final class Ring {
     public int getEpoch(long[] tokens) {
         int epoch = 0;
         for (long token : tokens) {
-            epoch = Math.max(epoch, placementEpochs[getRange(token)]);
+            epoch = Math.max(epoch, getPlacementEpoch(getRange(token)));
         }
         return epoch;
     }

@@ -12,10 +12,14 @@ import org.jspecify.annotations.Nullable;
  * @param placements indexed by range
  * @param losses oldest first
  */
-public record Topology(int epoch, Ranges ranges, List<Placement> placements, List<Loss> losses) {
+public record Topology(int epoch, Ranges ranges, List<Placement> placements, List<Loss> losses, ClockGaps clockGaps) {
 
     public Topology(int epoch, Ranges ranges, List<Placement> placements) {
         this(epoch, ranges, placements, List.of());
+    }
+
+    public Topology(int epoch, Ranges ranges, List<Placement> placements, List<Loss> losses) {
+        this(epoch, ranges, placements, losses, ClockGaps.NONE);
     }
 
     /** The newest loss that forced {@code range}, or null. */
@@ -51,8 +55,15 @@ public record Topology(int epoch, Ranges ranges, List<Placement> placements, Lis
 
     /** Whether the nodes that match {@code filter} can decide a transaction on every range. */
     public boolean hasMajorityOfEveryRange(IntPredicate filter) {
-        return placements.stream()
-                .flatMap(placement -> placement.getDecidingSets().stream())
+        return placements.stream().allMatch(placement -> hasMajority(placement, filter));
+    }
+
+    public boolean hasMajorityOfAnyRange(IntPredicate filter) {
+        return placements.stream().anyMatch(placement -> hasMajority(placement, filter));
+    }
+
+    private static boolean hasMajority(Placement placement, IntPredicate filter) {
+        return placement.getDecidingSets().stream()
                 .allMatch(replicas -> 2 * replicas.stream().filter(filter).count() > replicas.size());
     }
 }

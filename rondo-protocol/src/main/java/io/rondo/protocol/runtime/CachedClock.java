@@ -1,12 +1,14 @@
 package io.rondo.protocol.runtime;
 
 import io.rondo.protocol.host.Clock;
+import io.rondo.protocol.ring.ClockGaps;
 
 /** Reads the host's monotonic clock only at every 32nd call, and after {@link #expireReading}. A request would read it a dozen times. */
 public final class CachedClock implements Clock {
     private static final int CALLS_PER_READING = 32;
 
     private final Clock source;
+    private ClockGaps gaps = ClockGaps.NONE;
     private long monotonicMicros;
     private long confirmationDeadlineMicros;
     private long maxClusterMicros;
@@ -30,7 +32,7 @@ public final class CachedClock implements Clock {
             couldStartTtl = source.mayStartTtl();
             // If the time steps forward between these two readings, their order makes the maximum too low, not too
             // high.
-            long clusterMicros = source.getClusterMicros();
+            long clusterMicros = source.getContinuousMicros();
             confirmationDeadlineMicros = source.getConfirmationDeadlineMicros();
             boolean hasDeadline = confirmationDeadlineMicros != Long.MAX_VALUE;
             monotonicMicros = source.getMonotonicMicros();
@@ -47,7 +49,16 @@ public final class CachedClock implements Clock {
         if (remainingCallCount == 0) {
             getMonotonicMicros();
         }
-        return Math.min(source.getClusterMicros(), maxClusterMicros);
+        return gaps.toClusterMicros(Math.min(source.getContinuousMicros(), maxClusterMicros));
+    }
+
+    @Override
+    public ClockGaps getGaps() {
+        return gaps;
+    }
+
+    public void setGaps(ClockGaps newGaps) {
+        gaps = newGaps;
     }
 
     @Override

@@ -48,7 +48,12 @@ public final class BackupService {
         byte[] schemaBytes = addLosses(readRegister(schema).bytes());
         byte[] roleBytes = readRegister(roles).bytes();
         return new BackupMetadata(
-                ranges.dataRangeCount(), clock.getClusterMicros(), clock.getCalendarMicros(), schemaBytes, roleBytes);
+                ranges.dataRangeCount(),
+                clock.getClusterMicros(),
+                clock.getCalendarMicros(),
+                schemaBytes,
+                roleBytes,
+                clock.getGaps());
     }
 
     public BackupChunk readChunk(BackupRequest request) throws IOException {

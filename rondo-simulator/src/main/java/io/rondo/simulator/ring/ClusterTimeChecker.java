@@ -33,7 +33,7 @@ final class ClusterTimeChecker {
                     "the cluster time of %s has advanced by %d us in %d us", machine, countedMicros, elapsedMicros);
         }
         if (clock.isConfirmed()) {
-            long originMicros = countedMicros - elapsedMicros - elapsedMicros / SLEW_DIVISOR;
+            long originMicros = clock.getContinuousMicros() - elapsedMicros - elapsedMicros / SLEW_DIVISOR;
             if (originMicros - TTL_TOLERANCE_MICROS > minSettledOriginMicros) {
                 throw Invariant.CLUSTER_TIME.createViolation(
                         "%s may use a time %d us ahead of a settled one",
