@@ -7,6 +7,7 @@ import io.rondo.membership.clock.StepMode;
 import io.rondo.membership.fake.FakeCluster;
 import io.rondo.membership.fake.FakeNode;
 import io.rondo.membership.runtime.ClusterClock;
+import io.rondo.membership.runtime.Files;
 import io.rondo.membership.state.AdminResult;
 import io.rondo.membership.state.ClusterParameters;
 import java.util.ArrayList;
@@ -66,6 +67,27 @@ class ClockStepTest {
         assertThat(result.message()).containsIgnoringCase("nothing was changed");
         assertThat(cluster.nodes)
                 .allMatch(node -> canStartTtl(node) && Math.abs(getLeadMicros(cluster, node)) < SECOND / 10);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {12, 11, 6})
+    void stepAfterALongStopOfRelease04NeedsOnlyAMajorityOfEveryRange(int runningCount) {
+        FakeCluster cluster = FakeCluster.start(12);
+        for (FakeNode node : cluster.nodes) {
+            node.kill();
+            new Files(node).write("clock", buffer -> buffer.writeLong(cluster.getTrueMicros()));
+        }
+        cluster.events.runFor(1000 * SECOND);
+        cluster.nodes.subList(0, runningCount).forEach(FakeNode::start);
+        cluster.events.runFor(20 * SECOND);
+        assertThat(cluster.getRunningNodes()).noneMatch(ClockStepTest::canStartTtl);
+        boolean hasMajority = runningCount > 6;
+
+        assertThat(stepClock(cluster, StepMode.WITH_MAJORITY).isAccepted()).isEqualTo(hasMajority);
+
+        assertThat(cluster.getRunningNodes()).allMatch(node -> canStartTtl(node) == hasMajority);
+        endFaults(cluster);
+        assertNoTtlStartsAtOldTime(cluster, 15 * SECOND);
     }
 
     @Test

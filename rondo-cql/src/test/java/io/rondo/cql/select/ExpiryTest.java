@@ -46,11 +46,14 @@ final class ExpiryTest {
         database.addGap(outageMicros, 3600);
 
         assertThat(session.run("SELECT slot, ttl(owner) FROM leases")).containsExactly("1, 90");
-        assertThat(session.run("UPDATE leases SET tags = {1} WHERE name = 'a' AND slot = 1 IF owner = 'x'")).containsExactly("true");
+        assertThat(session.run("UPDATE leases SET tags = {1} WHERE name = 'a' AND slot = 1 IF owner = 'x'"))
+                .containsExactly("true");
         database.advanceSeconds(89);
-        assertThat(session.run("SELECT slot, owner FROM leases WHERE name = 'a'")).containsExactly("1, 'x'");
+        assertThat(session.run("SELECT slot, owner FROM leases WHERE name = 'a'"))
+                .containsExactly("1, 'x'");
         database.advanceSeconds(1);
-        assertThat(session.run("SELECT slot, owner FROM leases WHERE name = 'a'")).containsExactly("1, null");
+        assertThat(session.run("SELECT slot, owner FROM leases WHERE name = 'a'"))
+                .containsExactly("1, null");
     }
 
     @Test

@@ -1,6 +1,5 @@
 package io.rondo.cql.testing;
 
-import io.rondo.protocol.ring.ClockGaps;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rondo.cql.command.Commands;
@@ -13,6 +12,7 @@ import io.rondo.protocol.api.ReadResult;
 import io.rondo.protocol.api.SizeQuery;
 import io.rondo.protocol.api.Workspace;
 import io.rondo.protocol.host.Clock;
+import io.rondo.protocol.ring.ClockGaps;
 import io.rondo.protocol.ring.Ranges;
 import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Page;
@@ -46,7 +46,7 @@ public final class CheckedDatabase implements Database, Clock {
     private long calendarOffsetMicros;
     private long timestampLeadMicros;
     private long lossMicros;
-private ClockGaps gaps = ClockGaps.NONE;
+    private ClockGaps gaps = ClockGaps.NONE;
     private int readCount;
     private int maxReadRowCount = Integer.MAX_VALUE;
     private long fetchedBytes;
@@ -268,7 +268,10 @@ private ClockGaps gaps = ClockGaps.NONE;
             command.getReads().forEach(span -> readStarts.add(span.start()));
         }
 
-@Override public ClockGaps getClockGaps() { return gaps; }
+        @Override
+        public ClockGaps getClockGaps() {
+            return gaps;
+        }
 
         @Override
         public byte[] get(byte[] key) {

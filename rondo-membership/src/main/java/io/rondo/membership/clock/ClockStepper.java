@@ -133,7 +133,7 @@ public final class ClockStepper {
         private final Consumer<Node> exchangePings;
         private final AdminResult success;
         private final Consumer<AdminResult> callback;
-        private final long deadlineMicros = context.getNowMicros() + TIMEOUT_MICROS;
+        private final long startMicros = context.getNowMicros();
         private long oldTimeEndMicros = Long.MAX_VALUE;
         private boolean isProposed;
         private boolean isWritingGaps;
@@ -166,11 +166,14 @@ public final class ClockStepper {
             return clock.getClusterOriginMicros() + Samples.AGREEMENT_MICROS >= originMicros;
         }
 
+        private long getContinuousOriginMicros() {
+            return originMicros - clock.getGaps().sumLengthMicros();
+        }
+
         private void advanceContinuousTime() {
-            long continuousOriginMicros = originMicros - clock.getGaps().sumLengthMicros();
-            settlement.requestStep(continuousOriginMicros);
+            settlement.requestStep(getContinuousOriginMicros());
             if (mode == StepMode.WITHOUT_MAJORITY && settlement.needsBallot()) {
-                settlement.forceTime(continuousOriginMicros);
+                settlement.forceTime(getContinuousOriginMicros());
             }
         }
 
@@ -206,6 +209,9 @@ public final class ClockStepper {
         private void pollResult() {
             updateEstimate.run();
             long nowMicros = context.getNowMicros();
+            if (settlement.maySkipLegacyWait(getContinuousOriginMicros(), startMicros)) {
+                settlement.forceTime(getContinuousOriginMicros());
+            }
             boolean needsSurvey = supportsGaps
                     && !isTargetReached()
                     && !isWritingGaps
@@ -226,7 +232,7 @@ public final class ClockStepper {
             }
             if (pendingNodes.isEmpty() || nowMicros >= oldTimeEndMicros) {
                 finishStep(success);
-            } else if (nowMicros >= deadlineMicros && oldTimeEndMicros == Long.MAX_VALUE) {
+            } else if (nowMicros >= startMicros + TIMEOUT_MICROS && oldTimeEndMicros == Long.MAX_VALUE) {
                 finishStep(AdminResult.refuse((isProposed
                                 ? "the step is incomplete, and may take effect at any later time: repeat the command until it succeeds."
                                 : "nothing was changed.")

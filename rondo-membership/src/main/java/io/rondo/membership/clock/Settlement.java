@@ -102,6 +102,25 @@ final class Settlement {
         setTime(originMicros, promiseNextBallot(), Status.SETTLED);
     }
 
+    /**
+     * Whether a step to {@code originMicros} may replace the long wait after release 0.4.0, during which no ballot can finish. It must
+     * pass the end of that wait, and a majority of every range must have reported since {@code sinceMicros} that it waits too.
+     */
+    boolean maySkipLegacyWait(long originMicros, long sinceMicros) {
+        long waitMicros = getRemainingWaitMicros();
+        return waitMicros > SavedTime.MAX_LEAD_MICROS
+                && originMicros >= clock.getOriginMicros() + waitMicros
+                && context.getState().topology().hasMajorityOfEveryRange(nodeId -> {
+                    Sample sample = samples.findVote(nodeId);
+                    return nodeId == context.getNodeId()
+                            || (sample != null
+                                    && sample.isPrecise()
+                                    && sample.receivedMicros() > sinceMicros
+                                    && sample.matchesState(
+                                            peer -> peer.status() == Status.RESUMED && peer.promisedBallot() == 0));
+                });
+    }
+
     /** Notes that the monotonic clock has stopped for a while. Peers may have used the time that this node had confirmed to them. */
     void loseCount() {
         ownBallot = -1;

@@ -1,0 +1,7 @@
+# U56: `step-clock` failed after a long full-stop upgrade from 0.4.0
+
+- **Found by** a tester (a model), on real nodes.
+- **Symptom.** With every node up, the command reported that it needs a majority of every range. Writes with a TTL were refused for 10 minutes.
+- **Cause.** A node that resumes from the time that 0.4.0 has saved takes part in no ballot for 10 minutes. The fix of [W3](W3-step-clock-without-quorum.md) made the step a ballot.
+- **Fix.** A step that passes the end of that wait needs no promises if a majority of every range reports that it waits too. It still succeeds only once such a majority has stored it.
+- **Test.** `ClockStepTest.stepAfterALongStopOfRelease04NeedsOnlyAMajorityOfEveryRange`.
