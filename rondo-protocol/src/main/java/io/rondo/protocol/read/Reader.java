@@ -39,7 +39,9 @@ import io.rondo.protocol.txn.TokenDependencies;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +50,7 @@ import org.jspecify.annotations.Nullable;
  * reading its own rows. Any other engine forwards the read to a replica, as does one whose rows are damaged.
  */
 public final class Reader {
+    private record ForwardedReadId(Address sender, long readId) {}
 
     final Identity self;
     private final RowDamage rowDamage;
@@ -68,6 +71,7 @@ public final class Reader {
     final Supplier<BarrierRounds> barriers;
     final AdmissionController admission;
     private final Long2ObjectMap<Read> reads = new Long2ObjectOpenHashMap<>();
+    private final Set<ForwardedReadId> pendingForwardedReads = new HashSet<>();
 
     public Reader(
             Identity self,
@@ -112,18 +116,25 @@ public final class Reader {
         startRead(spans, true, callback, scheduler.getNowMicros());
     }
 
+    /** Ignores the repetition of a pending read. Its sender cannot distinguish a slow read from a lost message. */
     public void onForwardedRead(Address sender, ForwardedRead request) {
+        ForwardedReadId id = new ForwardedReadId(sender, request.readId());
+        if (!pendingForwardedReads.add(id)) {
+            return;
+        }
         startRead(
                 request.spans(),
                 false,
                 new Callback<>() {
                     @Override
                     public void onSuccess(ReadResult result) {
+                        pendingForwardedReads.remove(id);
                         sendResult(sender, request.readId(), request.epoch(), result);
                     }
 
                     @Override
                     public void onFailure(Failure failure) {
+                        pendingForwardedReads.remove(id);
                         sendRefusal(sender, request.readId());
                     }
                 },

@@ -7,10 +7,14 @@ import static io.rondo.simulator.scenario.Scenario.MILLISECOND;
 import static io.rondo.simulator.scenario.Scenario.TOKEN_A;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rondo.protocol.host.Event;
 import io.rondo.protocol.message.Barrier;
+import io.rondo.protocol.message.ForwardedRead;
+import io.rondo.protocol.message.ForwardedResult;
 import io.rondo.protocol.message.Ping;
 import io.rondo.protocol.message.Pong;
 import io.rondo.protocol.message.PreAccept;
+import io.rondo.protocol.message.ProbeReply;
 import io.rondo.simulator.workload.Operation;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -74,5 +78,35 @@ class RetransmissionScenarioTest {
                 .as("pings in 400 ms, at a minimum interval of 4 ms")
                 .isBetween(1, 110);
         scenario.finish();
+    }
+
+    /** The replicas answer pings while their reads wait, so node 4 repeats its request. */
+    @Test
+    void repeatedForwardedReadStartsOnceAtEachReplica() {
+        Scenario forwarding = Scenario.withThreeReplicas(4);
+        Interception requests = forwarding.observe(ofType(ForwardedRead.class));
+        Interception replies = forwarding.block(ofType(ProbeReply.class));
+        Operation read = forwarding.read(4, TOKEN_A);
+        forwarding.runFor(500 * MILLISECOND);
+        assertThat(requests.getPayloads()).hasSizeGreaterThan(10);
+
+        replies.release();
+        forwarding.awaitSuccess(read);
+        forwarding.runFor(100 * MILLISECOND);
+
+        assertThat(forwarding.getEventCount(Event.READ_LOCAL)).isEqualTo(3);
+    }
+
+    @Test
+    void forwardedReadStartsAgainAfterItsResultIsLost() {
+        Scenario forwarding = Scenario.withThreeReplicas(4);
+        Interception loss = forwarding.block(ofType(ForwardedResult.class));
+        Operation read = forwarding.read(4, TOKEN_A);
+        forwarding.runFor(500 * MILLISECOND);
+        assertThat(read.isAnswered()).isFalse();
+
+        loss.remove();
+
+        forwarding.awaitSuccess(read);
     }
 }
