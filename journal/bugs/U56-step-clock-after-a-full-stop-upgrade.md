@@ -3,5 +3,6 @@
 - **Found by** a tester (a model), on real nodes.
 - **Symptom.** With every node up, the command reported that it needs a majority of every range. Writes with a TTL were refused for 10 minutes.
 - **Cause.** A node that resumes from the time that 0.4.0 has saved takes part in no ballot for 10 minutes. The fix of [W3](W3-step-clock-without-quorum.md) made the step a ballot.
-- **Fix.** A step that passes the end of that wait needs no promises if a majority of every range reports that it waits too. It still succeeds only once such a majority has stored it.
+- **Fix.** A step that passes the end of that wait needs no promises if a majority of every range answers, and after 8 s still cannot give them. It still succeeds only once such a majority has stored it.
+- **First attempt.** It required that the stepping node waits too, and failed on real nodes. A node that starts late takes a peer's time, and has no wait.
 - **Test.** `ClockStepTest.stepAfterALongStopOfRelease04NeedsOnlyAMajorityOfEveryRange`.

@@ -16,6 +16,7 @@ import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -70,15 +71,18 @@ class ClockStepTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {12, 11, 6})
-    void stepAfterALongStopOfRelease04NeedsOnlyAMajorityOfEveryRange(int runningCount) {
+    @CsvSource({"12, 0", "12, 1", "11, 0", "6, 0"})
+    void stepAfterALongStopOfRelease04NeedsOnlyAMajorityOfEveryRange(int runningCount, int lateCount) {
         FakeCluster cluster = FakeCluster.start(12);
         for (FakeNode node : cluster.nodes) {
             node.kill();
             new Files(node).write("clock", buffer -> buffer.writeLong(cluster.getTrueMicros()));
         }
         cluster.events.runFor(1000 * SECOND);
-        cluster.nodes.subList(0, runningCount).forEach(FakeNode::start);
+        cluster.nodes.subList(lateCount, runningCount).forEach(FakeNode::start);
+        cluster.events.runFor(5 * SECOND);
+        // A node that starts late takes the time of a peer, and does not wait itself.
+        cluster.nodes.subList(0, lateCount).forEach(FakeNode::start);
         cluster.events.runFor(20 * SECOND);
         assertThat(cluster.getRunningNodes()).noneMatch(ClockStepTest::canStartTtl);
         boolean hasMajority = runningCount > 6;

@@ -209,7 +209,8 @@ public final class ClockStepper {
         private void pollResult() {
             updateEstimate.run();
             long nowMicros = context.getNowMicros();
-            if (settlement.maySkipLegacyWait(getContinuousOriginMicros(), startMicros)) {
+            if (lagHistory.getLevels().isEmpty()
+                    && settlement.maySkipLegacyWait(getContinuousOriginMicros(), startMicros)) {
                 settlement.forceTime(getContinuousOriginMicros());
             }
             boolean needsSurvey = supportsGaps

@@ -103,22 +103,27 @@ final class Settlement {
     }
 
     /**
-     * Whether a step to {@code originMicros} may replace the long wait after release 0.4.0, during which no ballot can finish. It must
-     * pass the end of that wait, and a majority of every range must have reported since {@code sinceMicros} that it waits too.
+     * Whether a step to {@code originMicros} may replace the long wait after release 0.4.0. It must pass the end of that wait, and a
+     * majority of every range must still be resumed, and unable to promise, after any ordinary wait since {@code startMicros} has ended.
      */
-    boolean maySkipLegacyWait(long originMicros, long sinceMicros) {
-        long waitMicros = getRemainingWaitMicros();
-        return waitMicros > SavedTime.MAX_LEAD_MICROS
-                && originMicros >= clock.getOriginMicros() + waitMicros
-                && context.getState().topology().hasMajorityOfEveryRange(nodeId -> {
-                    Sample sample = samples.findVote(nodeId);
-                    return nodeId == context.getNodeId()
-                            || (sample != null
-                                    && sample.isPrecise()
-                                    && sample.receivedMicros() > sinceMicros
-                                    && sample.matchesState(
-                                            peer -> peer.status() == Status.RESUMED && peer.promisedBallot() == 0));
-                });
+    boolean maySkipLegacyWait(long originMicros, long startMicros) {
+        long sinceMicros = startMicros + SavedTime.MAX_LEAD_MICROS;
+        return status == Status.RESUMED
+                && context.getNowMicros() > sinceMicros
+                && originMicros >= clock.getOriginMicros() + SavedTime.LEGACY_LEAD_MICROS
+                && hasResumedQuorum(sinceMicros, _ -> true)
+                && (getRemainingWaitMicros() > 0 || !hasResumedQuorum(sinceMicros, peer -> peer.promisedBallot() > 0));
+    }
+
+    private boolean hasResumedQuorum(long sinceMicros, Predicate<ClockState> filter) {
+        return context.getState().topology().hasMajorityOfEveryRange(nodeId -> {
+            Sample sample = samples.findVote(nodeId);
+            return nodeId == context.getNodeId()
+                    || (sample != null
+                            && sample.isPrecise()
+                            && sample.receivedMicros() > sinceMicros
+                            && sample.matchesState(filter.and(peer -> peer.status() == Status.RESUMED)));
+        });
     }
 
     /** Notes that the monotonic clock has stopped for a while. Peers may have used the time that this node had confirmed to them. */
