@@ -43,7 +43,7 @@ On real nodes, `TTL()` was too low after a restore into a cluster with a gap, be
 |---|---|
 | `--without-majority`, or nodes of release 0.5.0 | The register may have no majority, and that release knows no gaps. |
 | The cell was written before the wall clocks showed the lag, or before the upgrade | No node has dated the lag. A reboot alone does not show that it has caused one. |
-| The gap takes effect later than its own length | A write time after its end can be from before or after the step. The simulator found it in 1 of 1,200 seeds with steps of seconds: a gap of 6 s was committed 8 s late. `--clock-steps` now takes steps of at least 5 minutes. |
+| The gap takes effect later than its own length | A write time after its end can be from before or after the step. `simulate --clock-steps --cql --seed 731` fails `EXPIRY` so, as the only one of seeds 1 to 1,400 at the commit of this sentence. Blocking TTLs until a prepared step is decided would miss the nodes that were not prepared, and was not built. |
 
 Without a full stop, as after a suspension, cells from the last 4 s before the outage are spared too, and expire late.
 

@@ -14,9 +14,6 @@ import java.util.OptionalLong;
 public final class ClockOperator {
     private static final long SECOND_MICROS = 1_000_000;
 
-    /** Exceeds every fault. A step that takes effect later than its own length shortens newer TTLs (K6), as {@code ClockGapTest} shows. */
-    private static final long MIN_STEP_MICROS = 300 * SECOND_MICROS;
-
     private static final long MAX_OUTAGE_MICROS = 36_000 * SECOND_MICROS;
     private static final long RESTART_MICROS = 12 * SECOND_MICROS;
     private static final int STEP_COUNT = 20;
@@ -35,7 +32,7 @@ public final class ClockOperator {
 
     public void rebootAllAfterOutage() {
         cluster.getMachines().forEach(machine -> machine.crash(Machine.CrashKind.POWER_LOSS));
-        environment.queue().runFor(random.nextLogUniform(10 * MIN_STEP_MICROS, MAX_OUTAGE_MICROS));
+        environment.queue().runFor(random.nextLogUniform(2 * SECOND_MICROS, MAX_OUTAGE_MICROS));
         cluster.getMachines().forEach(Machine::start);
         environment.queue().runFor(RESTART_MICROS);
     }
@@ -54,12 +51,11 @@ public final class ClockOperator {
     private void requestStep(Membership membership) {
         long trueMicros = Trace.START_WALL_MICROS + environment.getNowMicros();
         long lagMicros = trueMicros - membership.getClock().getClusterMicros();
-        if (lagMicros > MIN_STEP_MICROS
+        if (lagMicros > 0
                 && ring.getFoundingOffsetMicros() == 0
                 && cluster.getMachines().stream()
                         .allMatch(machine -> Math.abs(machine.getWallMicros() - trueMicros) < SECOND_MICROS)) {
-            long targetMicros =
-                    trueMicros - Math.max(0, lagMicros / MIN_STEP_MICROS - 1 - random.nextInt(3)) * MIN_STEP_MICROS;
+            long targetMicros = trueMicros - lagMicros + random.nextLong(lagMicros) / 2;
             membership.stepClock(OptionalLong.of(targetMicros), StepMode.WITH_MAJORITY, result -> {
                 environment.trace().log("ring", "clock step:", result);
                 cluster.countEvent(ClockEvent.CLOCK_STEP_ACCEPTED, result.isAccepted() ? 1 : 0);
