@@ -57,7 +57,7 @@ export class RondoClient {
     const { rows } = page;
     while (page.pageState) {
       page = await this.#executeWithRetries(statement, { pageState: page.pageState });
-      rows.push(...page.rows);
+      page.rows.forEach((row) => rows.push(row));
       Object.assign(page, { rows, rowLength: rows.length });
     }
     return page;

@@ -55,6 +55,15 @@ final class ValueOrder {
             ByteBuffer part = parts.get(index);
             parts.set(index, part == null ? null : sortElements(partTypes.get(index % width), part));
         }
+        if (!isCollection(type)) {
+            // Unset and absent fields become null only if another field has changed.
+            if (parts.equals(splitParts(type, value))) {
+                return value;
+            }
+            while (parts.size() < width) {
+                parts.add(null);
+            }
+        }
         if (type instanceof SetType || type instanceof MapType) {
             Map<@Nullable ByteBuffer, List<@Nullable ByteBuffer>> entries =
                     new TreeMap<>((first, second) -> compareValues(partTypes.get(0), first, second));
@@ -64,7 +73,9 @@ final class ValueOrder {
             parts.clear();
             entries.values().forEach(parts::addAll);
         }
-        ByteBuffer sorted = ByteBuffer.allocate(value.remaining());
+        ByteBuffer sorted = ByteBuffer.allocate(parts.stream()
+                .mapToInt(part -> Integer.BYTES + (part == null ? 0 : part.remaining()))
+                .sum());
         if (isCollection(type)) {
             sorted.putInt(parts.size() / width);
         }
@@ -87,14 +98,16 @@ final class ValueOrder {
         }
         List<@Nullable ByteBuffer> firstParts = splitParts(type, first);
         List<@Nullable ByteBuffer> secondParts = splitParts(type, second);
-        for (int index = 0; index < Math.min(firstParts.size(), secondParts.size()); index++) {
+        for (int index = 0; index < Math.max(firstParts.size(), secondParts.size()); index++) {
             int order = compareValues(
-                    partTypes.get(index % partTypes.size()), firstParts.get(index), secondParts.get(index));
+                    partTypes.get(index % partTypes.size()),
+                    index < firstParts.size() ? firstParts.get(index) : null,
+                    index < secondParts.size() ? secondParts.get(index) : null);
             if (order != 0) {
                 return order;
             }
         }
-        return Integer.compare(firstParts.size(), secondParts.size());
+        return 0;
     }
 
     private static Comparator<ByteBuffer> getScalarOrder(DataType type) {
@@ -106,8 +119,8 @@ final class ValueOrder {
                     ProtocolConstants.DataType.VARINT,
                     ProtocolConstants.DataType.TIMESTAMP ->
                 Comparator.comparing(value -> new BigInteger(Bytes.getArray(value)));
-            case ProtocolConstants.DataType.FLOAT -> Comparator.comparing(value -> value.getFloat(0));
-            case ProtocolConstants.DataType.DOUBLE -> Comparator.comparing(value -> value.getDouble(0));
+            case ProtocolConstants.DataType.FLOAT -> Comparator.comparing(value -> toOrderedBits(value.getInt(0)));
+            case ProtocolConstants.DataType.DOUBLE -> Comparator.comparing(value -> toOrderedBits(value.getLong(0)));
             case ProtocolConstants.DataType.DECIMAL ->
                 Comparator.comparing(value -> new BigDecimal(
                         new BigInteger(Bytes.getArray(value.duplicate().position(Integer.BYTES))), value.getInt(0)));
@@ -115,6 +128,11 @@ final class ValueOrder {
             case ProtocolConstants.DataType.TIMEUUID -> getUuidOrder(BYTE_SIGN_BITS);
             default -> Comparator.comparing(Bytes::getArray, Arrays::compareUnsigned);
         };
+    }
+
+    /** Orders floating-point values by sign and magnitude, so a NaN with its sign bit is the least. */
+    private static long toOrderedBits(long bits) {
+        return bits < 0 ? bits ^ Long.MAX_VALUE : bits;
     }
 
     /** By version, then by time or the high half, then by the low half with {@code invertedBits} inverted. */

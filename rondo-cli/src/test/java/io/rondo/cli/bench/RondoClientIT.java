@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.datastax.oss.driver.api.core.CqlSession;
+import com.datastax.oss.driver.api.core.ProtocolVersion;
 import com.datastax.oss.driver.api.core.config.DefaultDriverOption;
 import com.datastax.oss.driver.api.core.config.DriverConfigLoader;
 import com.datastax.oss.driver.api.core.config.DriverExecutionProfile;
@@ -11,8 +12,10 @@ import com.datastax.oss.driver.api.core.cql.BatchStatement;
 import com.datastax.oss.driver.api.core.cql.BatchType;
 import com.datastax.oss.driver.api.core.cql.BoundStatement;
 import com.datastax.oss.driver.api.core.cql.PreparedStatement;
+import com.datastax.oss.driver.api.core.data.ByteUtils;
 import com.datastax.oss.driver.api.core.metadata.Node;
 import com.datastax.oss.driver.api.core.servererrors.InvalidQueryException;
+import com.datastax.oss.driver.api.core.type.codec.TypeCodec;
 import com.datastax.oss.driver.api.core.type.codec.registry.CodecRegistry;
 import io.rondo.cli.TestCluster;
 import io.rondo.client.ClientOptions;
@@ -103,6 +106,11 @@ class RondoClientIT {
             list<frozen<set<frozen<list<date>>>>> | [{['2020-01-01', '1960-01-01'], ['2020-01-01'], ['1960-01-01']}]
             set<uuid> | {f0000000-0000-4000-8000-000000000000, 10000000-0000-4000-8000-000000000000, 00000000-0001-1000-8000-000000000000, f0000000-0000-1000-8000-000000000000}
             set<timeuuid> | {00000000-0000-1000-8001-000000000000, 00000000-0000-1000-80f0-000000000000}
+            tuple<int, int> | 0x0000000400000001fffffffe
+            tuple<frozen<set<tinyint>>, int, int> | 0x0000000e0000000200000001020000000101fffffffe
+            set<tuple<tinyint, int>> | 0x00000002000000050000000101000000090000000101ffffffff
+            set<float> | 0x0000000200000004ffc00000000000043f800000
+            set<double> | 0x0000000200000008fff8000000000000000000083ff0000000000000
             """)
     void writesAPartitionKeyWithUnsortedElements(String type, String literal) {
         String table = "game.matches" + drop;
@@ -110,11 +118,14 @@ class RondoClientIT {
                 "CREATE TABLE %s (id int, players frozen<%s>, PRIMARY KEY ((id, players)))".formatted(table, type));
         PreparedStatement insert =
                 session.prepare("INSERT INTO " + table + " (id, players) VALUES (?, ?) IF NOT EXISTS");
-        Object players = CodecRegistry.DEFAULT
-                .codecFor(insert.getVariableDefinitions().get(1).getType())
-                .parse(literal);
+        TypeCodec<Object> codec = CodecRegistry.DEFAULT.codecFor(
+                insert.getVariableDefinitions().get(1).getType());
+        ByteBuffer players = literal.startsWith("0x")
+                ? ByteUtils.fromHexString(literal)
+                : codec.encode(codec.parse(literal), ProtocolVersion.V4);
 
-        Write write = client.newWrite(BatchStatement.newInstance(BatchType.LOGGED, insert.bind(1, players)));
+        Write write = client.newWrite(
+                BatchStatement.newInstance(BatchType.LOGGED, insert.bind(1).setBytesUnsafe(1, players)));
 
         assertThat(client.write(write).applied()).isTrue();
         assertThat(write.id().token())
