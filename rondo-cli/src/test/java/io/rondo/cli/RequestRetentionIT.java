@@ -223,6 +223,34 @@ class RequestRetentionIT {
         }
     }
 
+    @Test
+    void requestOfThePreviousReleaseWithAnUnwrittenPartitionKeepsItsOutcome() throws Exception {
+        String launcher = RollingUpgradeIT.buildPreviousRelease("0.5.0");
+        UUID id = Uuids.timeBased();
+        String batch = "BEGIN BATCH USING REQUEST_ID ? UPDATE game.wallets SET coins = ? WHERE player = 0;"
+                + " UPDATE game.wallets SET coins = 7 WHERE player = 1; APPLY BATCH";
+        try (TestCluster cluster = new TestCluster(directory.resolve("cluster"))) {
+            runLauncher(launcher, cluster, "start --profile small --ranges 4 --base-address " + cluster.getHost(1));
+            try (CqlSession session = cluster.connect(1)) {
+                createWallets(session);
+                session.execute(session.prepare(batch).bind(id));
+            }
+            cluster.run("kill --all");
+            cluster.run("start");
+
+            try (CqlSession session = cluster.connect(1)) {
+                String status = session.execute("SELECT transaction_status(?) FROM game.wallets WHERE player = 0", id)
+                        .one()
+                        .getString(0);
+                // The resend is refused until the node knows that all are upgraded.
+                await().atMost(Duration.ofMinutes(1))
+                        .untilAsserted(() -> assertThatCode(() -> session.execute(session.prepare(batch).bind(id)))
+                                .doesNotThrowAnyException());
+                KnownBug.expectFailure("W5", () -> assertThat(status).isEqualTo("APPLIED"));
+            }
+        }
+    }
+
     private static String formatAnswer(CqlSession session, SimpleStatement request) {
         return requireNonNull(session.execute(request).one()).getFormattedContents();
     }

@@ -233,19 +233,27 @@ public record RequestGuard(
         copy.appendTo(workspace, keys.subList(1, keys.size()));
     }
 
-    /** The first outcome in {@code tokens} that decides the request. Refuses the ID if that is {@link Status#UNKNOWN}. */
+    /** The outcome in {@code tokens} that decides the request. Refuses the ID if that is {@link Status#UNKNOWN}. */
     private @Nullable Outcome findOutcome(
             Workspace workspace, long timestampMicros, long[] tokens, Fingerprint fingerprint) {
         checkAgeBeforeUpgrade(timestampMicros);
+        Outcome abort = null;
         for (long token : tokens) {
             OwnedOutcome stored = OwnedOutcome.findForRequest(
                     OwnedOutcome.readRow(workspace, id.getOutcomeKey(token)), requester, fingerprint);
-            if (stored != null) {
-                checkKnown(stored.outcome());
-                return stored.outcome();
+            if (stored == null) {
+                continue;
+            }
+            Outcome outcome = stored.outcome();
+            if (outcome.status() == Status.ABORTED && fingerprint.digest() != null) {
+                // An earlier release may have run the request without this token, in which it reads and writes nothing.
+                abort = outcome;
+            } else if (abort == null || (stored.hasRun() && outcome.fingerprint().matches(fingerprint))) {
+                checkKnown(outcome);
+                return outcome;
             }
         }
-        return null;
+        return abort;
     }
 
     private void checkAgeBeforeUpgrade(long timestampMicros) {
