@@ -16,13 +16,33 @@ Wrong results in the tester's script, with round trips of 2 and 30 ms: 5 of 8,65
 
 Holding the failed result until the check ends, without another round, was rejected. The receipt would either lack the failure, so that a copy could still apply, or hide the winner from a third copy.
 
+## The Java driver
+
+[A client](../scripts/SpeculativeCas.java) inserted new keys with speculation after 10 ms, at a round trip of 20 ms, and was paused for 150 ms in each 450 ms. Another had 300 threads on 100 locks, without speculation and on saturated CPUs.
+
+| Design | Wrong results | Errors on the locks |
+|---|---|---|
+| Before, two runs | 37 of 22,737 | 117 of 92,994 |
+| Always `UNPREPARED`, as for gocql; rejected | 0 of 11,780 | 1,087 of 33,485, and timeouts at a round trip of 80 ms |
+| `UNPREPARED` only if the connection stays silent for 20 ms after the check, and has sent no `PREPARE` for 1 s; two runs | 0 of 22,994 | 106 of 80,956, and none at 80 ms |
+
+Test: `conditionOfASilentJavaClientFailsAfterAnEqualOneHasWonOnlyIfItStillWaits`.
+
+## Batches of gocql
+
+The same run with [batches](../scripts/speculative_batch.go) showed a worse bug: 5,637 of 5,831 locks were taken again after their release. The copy's condition failed in its first round, the release
+applied during the check, and gocql resent the abandoned batch after `UNPREPARED`. Such a batch now gets the failure of its first round, unless another copy has run since. Then 9 of 5,923 were taken again.
+Test: `batchOfGocqlWhoseConditionHasFailedIsNotResentOnceItHolds`.
+
 ## What remains
 
-The Java driver, and gocql for a batch, can still process the failure before the winner's response, which was flushed a round earlier
-(`abandonedConditionOfJavaGetsNoResultThatCouldOvertakeTheWinningOne`, expected to fail). The third fix was not tried for them: gocql resends even an abandoned batch, and the Java driver
-[does not always resend](U32-repeated-writes-get-errors.md), so contended CASes without speculation could get errors.
+The Java driver can still process the failure first if the statement is unprepared or [cannot be prepared again](U32-repeated-writes-get-errors.md), if its connection has sent a `PREPARE` within 1 s,
+or if only the winner's connection stalls (`abandonedConditionOfJavaGetsNoResultThatCouldOvertakeTheWinningOne`, expected to fail).
+
+So can gocql for a batch: 49 of those 5,923 (`abandonedBatchOfGocqlGetsNoResultThatCouldOvertakeTheWinningOne`, expected to fail). Two goroutines that contend without speculation send the same frames, so an error would fail them.
+`UNPREPARED` makes gocql send an abandoned batch as a new one, with the effect above.
 
 ## Cost
 
-A CAS that fails after an equal one of the same client has won, on another connection and within a minute, can take one more check and round. With gocql it also takes a `PREPARE` and a resend.
+A CAS that fails after an equal one of the same client has won, on another connection and within a minute, can take one more check and round. With gocql it also takes a `PREPARE` and a resend. With Java it takes 20 ms more, and on an idle connection those two.
 With 2, 4 and 32 goroutines on one lock, there was no error. A tester (a model) saw half the rate with 3 to 5. The command and the receipt, which are new in 0.6.0, have changed their formats.

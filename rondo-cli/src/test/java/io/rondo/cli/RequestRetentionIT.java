@@ -244,7 +244,8 @@ class RequestRetentionIT {
                         .getString(0);
                 // The resend is refused until the node knows that all are upgraded.
                 await().atMost(Duration.ofMinutes(1))
-                        .untilAsserted(() -> assertThatCode(() -> session.execute(session.prepare(batch).bind(id)))
+                        .untilAsserted(() -> assertThatCode(() ->
+                                        session.execute(session.prepare(batch).bind(id)))
                                 .doesNotThrowAnyException());
                 KnownBug.expectFailure("W5", () -> assertThat(status).isEqualTo("APPLIED"));
             }

@@ -248,7 +248,8 @@ public record RequestGuard(
             if (outcome.status() == Status.ABORTED && fingerprint.digest() != null) {
                 // An earlier release may have run the request without this token, in which it reads and writes nothing.
                 abort = outcome;
-            } else if (abort == null || (stored.hasRun() && outcome.fingerprint().matches(fingerprint))) {
+            } else if (abort == null
+                    || (stored.hasRun() && outcome.fingerprint().matches(fingerprint))) {
                 checkKnown(outcome);
                 return outcome;
             }

@@ -1,9 +1,12 @@
 package io.rondo.cql.command;
 
+import static java.util.Objects.requireNonNull;
+
 import io.rondo.cql.command.StampedWriteCommand.EarlierResponse;
 import io.rondo.cql.command.StampedWriteCommand.Refusal;
 import io.rondo.cql.plan.Execution;
 import io.rondo.cql.plan.StampedFrame;
+import io.rondo.cql.plan.WriteStamp;
 import io.rondo.protocol.api.Callback;
 import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.api.WriteOrigin;
@@ -25,6 +28,9 @@ public final class StampedSubmission implements Callback<byte[]> {
     private @Nullable WriteOrigin checkedOrigin;
     private int responseCheckCount;
 
+    /** The result of the round that found {@link #checkedOrigin}, if the condition failed then. */
+    private byte @Nullable [] failedResult;
+
     /** Creates a submission whose {@code callback} gets any result but a refusal. */
     public StampedSubmission(
             Execution execution,
@@ -41,10 +47,15 @@ public final class StampedSubmission implements Callback<byte[]> {
     }
 
     public void start() {
+        submitRound(false);
+    }
+
+    /** A client that may be paused could process a failed condition before the winner's response, so it must resend the write. */
+    private void submitRound(boolean mayClientBePaused) {
+        WriteStamp stamp = mayClientBePaused ? frame.getStamp().withCanAlwaysResend() : frame.getStamp();
         InputSizeCheck.submit(
                 execution,
-                StampedWriteCommand.create(
-                        write, frame.getStamp(), volatility, readsDeletedSpans, earlierResponse, checkedOrigin),
+                StampedWriteCommand.create(write, stamp, volatility, readsDeletedSpans, earlierResponse, checkedOrigin),
                 this);
     }
 
@@ -57,12 +68,24 @@ public final class StampedSubmission implements Callback<byte[]> {
                 readsDeletedSpans = true;
                 start();
             }
+            // The condition has become true during the check, and an abandoned batch would be resent and applied.
+            case Refusal refusal
+            when failedResult != null
+                    && frame.getStamp().isResentIfAbandoned()
+                    && (refusal == Refusal.POSSIBLY_ABANDONED || refusal == Refusal.SUPERSEDED)
+                    && Refusal.readOrigin(result).equals(checkedOrigin) ->
+                callback.onSuccess(requireNonNull(failedResult));
             default ->
                 refusalHandler.handleRefusal(result, response -> {
                     earlierResponse =
                             ++responseCheckCount > MAX_RESPONSE_CHECK_COUNT ? EarlierResponse.POSSIBLY_LOST : response;
                     checkedOrigin = Refusal.readOrigin(result);
-                    start();
+                    failedResult = Refusal.readFailedResult(result);
+                    if (failedResult == null || earlierResponse != EarlierResponse.SENT) {
+                        start();
+                    } else {
+                        frame.checkClientPause(this::submitRound);
+                    }
                 });
         }
     }

@@ -56,14 +56,23 @@ final class StampedWriteCommand implements Command {
             return WriteReceipt.readOrigin(reader);
         }
 
+        /** The result of a prepared write whose condition failed at an {@link #UNCHECKED_RESPONSE}, otherwise null. */
+        static byte @Nullable [] readFailedResult(byte[] result) {
+            ByteReader reader = new ByteReader(result);
+            reader.readByte();
+            WriteReceipt.readOrigin(reader);
+            return reader.readNullableBytes();
+        }
+
         byte[] encode(WriteOrigin earlierOrigin) {
-            return encode(earlierOrigin, 0);
+            return encode(earlierOrigin, null, 0);
         }
 
         /** The write has taken {@code delayMicros} longer from its driver to its commit than that of {@code earlierOrigin}. */
-        byte[] encode(WriteOrigin earlierOrigin, long delayMicros) {
+        byte[] encode(WriteOrigin earlierOrigin, byte @Nullable [] failedResult, long delayMicros) {
             return Writers.releaseToArray(
                     WriteReceipt.writeOrigin(Writers.takeScratch().writeByte(FIRST_TAG + ordinal()), earlierOrigin)
+                            .writeNullableBytes(failedResult)
                             .writeLong(delayMicros));
         }
 
@@ -259,7 +268,10 @@ final class StampedWriteCommand implements Command {
             if (!updated.equals(receipt)) {
                 storeReceipt(workspace, updated);
             }
-            return refusal.encode(receipt.origin(), receipt.getDelayMicros(stamp, timestampMicros));
+            byte[] failedResult = refusal == Refusal.UNCHECKED_RESPONSE && stamp.renewal() == Renewal.ALWAYS_PREPARED
+                    ? findFailedResult(workspace, timestampMicros)
+                    : null;
+            return refusal.encode(receipt.origin(), failedResult, receipt.getDelayMicros(stamp, timestampMicros));
         }
         byte[] result = write.execute(workspace, timestampMicros);
         WriteReceipt updated =
@@ -333,8 +345,16 @@ final class StampedWriteCommand implements Command {
                 && !wouldApply(workspace, timestampMicros);
     }
 
+    private byte @Nullable [] findFailedResult(Workspace workspace, long timestampMicros) {
+        if (write.getProgram().checks().isEmpty()) {
+            return null;
+        }
+        byte[] result = write.execute(new DryRun(workspace), timestampMicros);
+        return CommandResult.isApplied(result) ? null : result;
+    }
+
     private boolean wouldApply(Workspace workspace, long timestampMicros) {
-        return CommandResult.isApplied(write.execute(new DryRun(workspace), timestampMicros));
+        return findFailedResult(workspace, timestampMicros) == null;
     }
 
     /** Whether a copy would revive cells that have expired, or restart their TTL long after the driver sent it. */

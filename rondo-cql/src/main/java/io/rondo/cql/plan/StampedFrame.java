@@ -11,6 +11,11 @@ public interface StampedFrame {
     /** Passes false to {@code action} if the response to the write of {@code origin} may not have been sent, or that to this one cannot be. */
     void checkResponseSent(WriteOrigin origin, Consumer<Boolean> action);
 
+    /** Passes true to {@code action} if a Java client sends no further frame, and would resend this write after {@code UNPREPARED}. */
+    default void checkClientPause(Consumer<Boolean> action) {
+        action.accept(false);
+    }
+
     /** Fails the request because a write with its timestamp has run. */
     void refuseDuplicate(CqlException error);
 

@@ -30,6 +30,15 @@ public record WriteStamp(
         this(hash, hash, origin, isUnique, renewal, false);
     }
 
+    /** Whether the driver resends the write after {@code UNPREPARED} even if it no longer waits, as gocql does with a batch. */
+    public boolean isResentIfAbandoned() {
+        return renewal == Renewal.ALWAYS_PREPARED && !isUnique && !canAlwaysResend;
+    }
+
+    public WriteStamp withCanAlwaysResend() {
+        return new WriteStamp(hash, renewedHash, origin, isUnique, renewal, true);
+    }
+
     public long getTimestamp() {
         return origin.timestamp();
     }

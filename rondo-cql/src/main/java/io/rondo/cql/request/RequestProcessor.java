@@ -139,6 +139,10 @@ public final class RequestProcessor {
     /** Starts the request in {@code frame}. The session's responder gets exactly one response. */
     public void process(Session session, Session.Snapshot arrival, RequestFrame frame) {
         Request request = new Request(environment, session, arrival, frame, dispatcher, refusalHandler);
+        session.countFrame();
+        if (frame.message() instanceof Prepare) {
+            session.setLastPrepareMicros(environment.clock().getMonotonicMicros());
+        }
         try {
             if (roleCommands != null && !session.isLoggedIn()) {
                 roleCommands.logIn(request, frame.message());

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** The state of one client connection that statements depend on. Thread-safe. */
@@ -54,10 +55,12 @@ public final class Session {
     private final UnpreparedBatches unpreparedBatches = new UnpreparedBatches();
     private final FrameDelays frameDelays = new FrameDelays();
     private final ExpectedRetries expectedRetries = new ExpectedRetries();
+    private final AtomicLong frameCount = new AtomicLong();
     private volatile Snapshot snapshot = new Snapshot(null, 0, StatementMessage.NO_TIMESTAMP);
     private volatile Driver driver = Driver.UNKNOWN;
     private volatile @Nullable Identity identity;
     private volatile boolean isClosed;
+    private volatile long lastPrepareMicros = Long.MIN_VALUE;
     private boolean hasDiscardedSuffix;
     private boolean hasRefusedMissingField;
     private long nextRefusedTimestamp = StatementMessage.NO_TIMESTAMP;
@@ -181,6 +184,22 @@ public final class Session {
     /** The predictor for batches, and for statements whose plan is not kept. */
     CostPredictor getCostPredictor() {
         return costPredictor;
+    }
+
+    void countFrame() {
+        frameCount.incrementAndGet();
+    }
+
+    long getFrameCount() {
+        return frameCount.get();
+    }
+
+    long getLastPrepareMicros() {
+        return lastPrepareMicros;
+    }
+
+    void setLastPrepareMicros(long micros) {
+        lastPrepareMicros = micros;
     }
 
     FrameDelays getFrameDelays() {

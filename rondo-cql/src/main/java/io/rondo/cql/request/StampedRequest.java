@@ -25,6 +25,10 @@ record StampedRequest(
         implements StampedFrame {
     private static final long PREPARATION_POLL_MILLIS = 2;
     private static final int MAX_PREPARATION_POLL_COUNT = 25;
+    private static final long PAUSE_DETECTION_MILLIS = 20;
+
+    /** So soon after a {@code PREPARE}, a write may be a resend, and further ones could exceed the driver's timeout. */
+    private static final long RESEND_WINDOW_MICROS = 1_000_000;
 
     /** A counter that is busy enough for two processes to update it in one microsecond changes again within this time. */
     private static final long PYTHON_CHECK_DELAY_MILLIS = 50;
@@ -44,6 +48,26 @@ record StampedRequest(
                 environment.cluster().checkResponseSent(origin).thenApplyAsync(Function.identity(), executor),
                 // A driver that has lost this connection may have resent this very request.
                 isSent -> action.accept(isSent && !request.getSession().isClosed()));
+    }
+
+    @Override
+    public void checkClientPause(Consumer<Boolean> action) {
+        Session session = request.getSession();
+        long nowMicros = environment.clock().getMonotonicMicros();
+        if (!session.getDriver().isJava()
+                || preparedId == null
+                || session.getLastPrepareMicros() > nowMicros - RESEND_WINDOW_MICROS
+                || !environment.preparationTracker().canPrepareAgain(session, preparedId, nowMicros)) {
+            action.accept(false);
+            return;
+        }
+        long frameCount = session.getFrameCount();
+        request.continueAfter(
+                CompletableFuture.supplyAsync(
+                        () -> session.getFrameCount() == frameCount,
+                        CompletableFuture.delayedExecutor(
+                                PAUSE_DETECTION_MILLIS, TimeUnit.MILLISECONDS, environment.executor())),
+                action);
     }
 
     /** A driver that renews its timestamps repeats none, so this one and all lower ones are then the application's. */

@@ -18,6 +18,7 @@ import com.datastax.oss.protocol.internal.response.error.Unprepared;
 import com.datastax.oss.protocol.internal.response.error.WriteTimeout;
 import com.datastax.oss.protocol.internal.response.result.Prepared;
 import com.datastax.oss.protocol.internal.response.result.Rows;
+import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.api.WriteOrigin;
 import io.rondo.protocol.api.WriteOrigin.ResponseStatus;
 import io.rondo.testing.KnownBug;
@@ -548,9 +549,13 @@ class ResentWriteTest {
 
     /** Returns the delivery of the result of the first command of {@code statement}. */
     private Runnable sendWithoutResult(RawClient client, String statement, long timestamp) throws Exception {
+        return sendWithoutResult(client, new Query(statement, createOptions(timestamp)));
+    }
+
+    private Runnable sendWithoutResult(RawClient client, Message request) throws Exception {
         CompletableFuture<Runnable> delivery = new CompletableFuture<>();
         cluster.resultInterceptor = delivery::complete;
-        client.send(RawClient.encode(1, new Query(statement, createOptions(timestamp))));
+        client.send(RawClient.encode(1, request));
         delivery.get();
         cluster.resultInterceptor = Runnable::run;
         return delivery.get();
@@ -1130,15 +1135,77 @@ class ResentWriteTest {
         applyPreparedWrite(stalled, statement, 20);
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {9, 11})
+    void conditionOfASilentJavaClientFailsAfterAnEqualOneHasWonOnlyIfItStillWaits(long timestamp) throws IOException {
+        connectDriver(JAVA);
+        String statement = SET_A + " IF v != 'a'";
+        byte[] id = prepareStatement(stalled, statement);
+        cluster.monotonicOffsetMicros.set(2_000_000);
+        applyPreparedWrite(healthy, statement, 10);
+
+        assertThat(stalled.call(new Execute(id, createOptions(timestamp)))).isInstanceOf(Unprepared.class);
+        applyPreparedWrite(stalled, statement, 20);
+    }
+
     @Test
     void abandonedConditionOfJavaGetsNoResultThatCouldOvertakeTheWinningOne() throws IOException {
         connectDriver(JAVA);
         String statement = SET_A + " IF v != 'a'";
         applyPreparedWrite(healthy, statement, 10);
 
-        Message response = stalled.call(new Execute(prepareStatement(stalled, statement), createOptions(11)));
+        Message response = send(stalled, statement, 11);
 
         KnownBug.expectFailure("W76", () -> assertThat(response).isNotInstanceOf(Rows.class));
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {9, 11})
+    void batchOfGocqlWhoseConditionHasFailedIsNotResentOnceItHolds(long timestamp) throws Exception {
+        connectDriver(GOCQL);
+        String statement = SET_A + " IF v != 'a'";
+        assertThat(isApplied(healthy.call(createBatch(statement, 10)))).isTrue();
+        Runnable checkRequest = sendWithoutResult(stalled, createBatch(statement, timestamp));
+        applyWrite(SET_B, 20);
+
+        checkRequest.run();
+
+        // After UNPREPARED, gocql would resend the batch that it has abandoned.
+        assertThat(stalled.receive().message).isInstanceOf(Rows.class).matches(response -> !isApplied(response));
+        assertThat(readValues()).containsExactly("b");
+    }
+
+    @Test
+    void abandonedBatchOfGocqlGetsNoResultThatCouldOvertakeTheWinningOne() throws IOException {
+        connectDriver(GOCQL);
+        String statement = SET_A + " IF v != 'a'";
+        assertThat(isApplied(healthy.call(createBatch(statement, 10)))).isTrue();
+
+        Message response = stalled.call(createBatch(statement, 11));
+
+        KnownBug.expectFailure("W76", () -> assertThat(response).isNotInstanceOf(Rows.class));
+    }
+
+    @Test
+    void conditionThatGocqlRetriesAfterATimeoutIsNotReportedAsFailed() throws IOException {
+        connectDriver(GOCQL);
+        String statement = SET_A + " IF v != 'a'";
+        cluster.interceptor = (operation, callback) -> {
+            cluster.resultInterceptor = _ -> callback.onFailure(Failure.TIMEOUT);
+            operation.run();
+        };
+        Message response = send(stalled, statement, 10);
+        cluster.interceptor = (operation, _) -> operation.run();
+        cluster.resultInterceptor = Runnable::run;
+        assertThat(response).isInstanceOf(WriteTimeout.class);
+        assertThat(readValues()).containsExactly("a");
+
+        for (int retry = 1; retry <= 3 && !(response instanceof Rows); retry++) {
+            response = send(healthy, statement, 10 + retry);
+        }
+
+        boolean isReportedAsFailed = response instanceof Rows && !isApplied(response);
+        KnownBug.expectFailure("W13", () -> assertThat(isReportedAsFailed).isFalse());
     }
 
     @Test
@@ -1179,6 +1246,10 @@ class ResentWriteTest {
         stalled.send(RawClient.encode(1, new Query(statement, createOptions(10))));
         commit.await();
         cluster.resultInterceptor = Runnable::run;
+    }
+
+    private static boolean isApplied(Message response) {
+        return ((Rows) response).getData().element().getFirst().duplicate().get() != 0;
     }
 
     private void closeStalledConnection() throws Exception {
