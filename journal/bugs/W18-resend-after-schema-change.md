@@ -26,6 +26,7 @@
   gocql prepares on each node before its first `EXECUTE` there, and that `PREPARE` has no request ID. It is now accepted under the newest former definition, if its text has `REQUEST_ID`; each execution can only end in a lookup or `Invalid`.
   It is still refused if the ID is a custom payload, which gocql omits from `PREPARE`. That frame equals the one of a write without an ID. Accepting all of them was written and withdrawn after reading gocql's source:
   it caches the former types, and if the column then returns with another type, it fails to marshal the values without asking the node again. Statements with `REQUEST_ID` now have that risk, like any that was prepared before the change.
+  A tester (a model) showed that failure with a column named `request_id`, so the plan now decides whether the statement has that clause, not its text.
 - **Tests.** `FirstAnswerTest` and `RenamedKeyResendTest`, whose cases of a payload and of an evicted definition are expected to fail; `AccessControlTest.resendAfterADroppedColumnNeedsTheGrantsOfItsFirstAttempt`.
 - **Cost.** With an ID, a conditional write on one table and a transaction with `SELECT` carry their table definitions: about 40 bytes, and 9 plus the name for each column. An outcome stores them only if it has rows.
   An invalid write with an ID takes a commit, and gets `Unavailable` if its first partition has no majority.

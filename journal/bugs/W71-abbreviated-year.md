@@ -9,6 +9,7 @@
 - **Found later.** A tester (a model) got `Invalid` for the resend of `counter_as_blob((25))` through 0.6.0, and for that of `'9:05:00'` or a bigint `-(25)` through an earlier release. The lookup now accepts the first. An earlier release cannot be changed, so until every node runs 0.6.0,
   a request with an ID is refused unless that release's rules plan and bind it too (`LegacyInputCheckTest`). Those rules cover the known new input: times, years with a plus sign, literals in parentheses, a timestamp as a varint,
   and an empty timestamp in a field. The refusal does not use up the ID. During the upgrade, requests that may have such input are bound twice.
+  A tester (a model) passed such input in function arguments and type hints, which are now checked too. Beside 0.4.0, input that 0.5.0 introduced, such as `(1+2)*3` for a smallint, still gets `Invalid` from the old node.
 - **Cost.** A row that was written with such a key must be named with four digits, as in `'0015-01-27'`.
 - **Regression, fixed.** A tester (a model) showed that the resend of such a request got `Invalid` after an earlier release had applied it.
   [The lookup of first answers](W18-resend-after-schema-change.md) now plans and binds under `LegacyValidation`, which accepts short years, short UUIDs in JSON, `counter_as_blob` of a bigint, `to_date(?)` and `token` of a long key. Such a plan never runs.

@@ -7,6 +7,7 @@ import io.rondo.cql.auth.AccessControl;
 import io.rondo.cql.auth.Identity;
 import io.rondo.cql.priority.CostPredictor;
 import io.rondo.cql.priority.LowPriorityScheduler;
+import io.rondo.cql.write.CommandPlan;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -143,8 +144,8 @@ public final class Session {
         byte[] id = unknownIds.get(statement.getKey());
         if (id == null
                 && driver.isGocql()
-                && statement.mayNameRequestId()
-                && !statement.getPlanned().getSource().getCommandTableNames().isEmpty()) {
+                && statement.getPlanned().getPlan() instanceof CommandPlan command
+                && command.hasRequestIdClause()) {
             return statement.getId(driver);
         }
         // These drivers insist on their ID, and keep the variables that belong to it.

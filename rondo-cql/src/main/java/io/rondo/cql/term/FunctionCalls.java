@@ -271,7 +271,7 @@ final class FunctionCalls {
 
     private Term compileTypedArgument(DataType type) {
         checkArgumentCount(1);
-        return compiler.compile(call.arguments().getFirst(), getArgumentName(0), type);
+        return compiler.compileExplicitlyTyped(call.arguments().getFirst(), getArgumentName(0), type);
     }
 
     private String getArgumentName(int index) {

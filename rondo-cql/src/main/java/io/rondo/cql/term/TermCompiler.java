@@ -107,7 +107,8 @@ public final class TermCompiler {
                 }
                 yield compile(literal, name, type);
             }
-            case Expression.TypeHint typeHint -> compile(typeHint.operand(), name, resolveType(typeHint.type()));
+            case Expression.TypeHint typeHint ->
+                compileExplicitlyTyped(typeHint.operand(), name, resolveType(typeHint.type()));
             case Expression.Cast cast ->
                 Conversions.cast(compileInferred(cast.operand(), name, null), resolveType(cast.type()));
             case Expression.Call call -> FunctionCalls.compile(this, call, hint);
@@ -124,6 +125,14 @@ public final class TermCompiler {
             case Expression.Null _, Expression.Marker _ ->
                 throw invalid("Cannot infer the type of a value in " + name + "; add a type hint such as (int) ?");
         };
+    }
+
+    /** As {@link #compile}, for the {@code type} of a hint or parameter, which the table need not have. */
+    Term compileExplicitlyTyped(Expression expression, String name, DataType type) {
+        if (type.acceptsNewInput()) {
+            getSchema().recordChangedEvaluation();
+        }
+        return compile(expression, name, type);
     }
 
     /** Gives a marker or null the type {@code hint}, if there is one, and infers the type of anything else. */

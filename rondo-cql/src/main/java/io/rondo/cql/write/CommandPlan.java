@@ -151,6 +151,10 @@ public abstract sealed class CommandPlan implements Plan permits WritePlan, Tran
         return true;
     }
 
+    public final boolean hasRequestIdClause() {
+        return getSubmitter().hasRequestIdClause();
+    }
+
     /** Null if the request names no partition. Throws if its partition keys are invalid. */
     final @Nullable LookupKey bindLookupKey(Execution execution) {
         long[] tokens = getSubmitter().bindTokens(execution, error -> {

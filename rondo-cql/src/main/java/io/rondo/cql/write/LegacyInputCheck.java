@@ -4,9 +4,6 @@ import io.rondo.cql.CqlException;
 import io.rondo.cql.LegacyEvaluation;
 import io.rondo.cql.plan.Execution;
 import io.rondo.cql.term.VolatileValues;
-import io.rondo.cql.type.DataType;
-import io.rondo.cql.type.NativeType;
-import io.rondo.cql.type.StructType;
 import java.util.List;
 
 /** During an upgrade, refuses a request with an ID that an earlier release cannot plan or bind, and so could not answer its resend. */
@@ -17,7 +14,7 @@ final class LegacyInputCheck {
         return source.mayHaveChangedEvaluation()
                 || source.tables().stream()
                         .flatMap(table -> table.columns().stream())
-                        .anyMatch(column -> column.type().contains(LegacyInputCheck::acceptsNewInput));
+                        .anyMatch(column -> column.type().acceptsNewInput());
     }
 
     /** @param legacyPlans those of the releases that can plan the request */
@@ -41,12 +38,5 @@ final class LegacyInputCheck {
             e.throwUnlessValidationError();
             return false;
         }
-    }
-
-    private static boolean acceptsNewInput(DataType type) {
-        return type == NativeType.TIME
-                || type == NativeType.DATE
-                || type == NativeType.VARINT
-                || (type instanceof StructType struct && struct.fieldTypes().contains(NativeType.TIMESTAMP));
     }
 }

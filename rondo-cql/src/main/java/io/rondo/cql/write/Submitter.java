@@ -132,6 +132,10 @@ final class Submitter {
         return builder.getTokens();
     }
 
+    boolean hasRequestIdClause() {
+        return !requestIds.isEmpty();
+    }
+
     Fingerprint createFingerprint(Execution execution) {
         return hasher.createFingerprint(execution.getValues(), execution.supportsRelease06());
     }

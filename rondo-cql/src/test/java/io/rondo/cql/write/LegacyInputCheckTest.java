@@ -36,6 +36,15 @@ final class LegacyInputCheckTest {
         assertRefusedUntilUpgrade("INSERT INTO t " + values);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"time_as_blob('9:05:00')", "(date) '+12015-01-27'", "varint_as_blob(current_timestamp())"})
+    void newInputOfATypeThatTheTableLacksIsRefusedUntilEveryNodeIsUpgraded(String term) {
+        session.define("CREATE TABLE blobs (k int PRIMARY KEY, b blob)");
+
+        assertThatThrownBy(() -> session.runWithPayload("INSERT INTO blobs (k, b) VALUES (1, " + term + ")", id))
+                .hasMessageContaining("An earlier release");
+    }
+
     @Test
     void emptyTimestampInAFieldIsRefusedUntilEveryNodeIsUpgraded() {
         assertRefusedUntilUpgrade("INSERT INTO t (k, e) VALUES (1, ?)", Values.ofInt(0));

@@ -182,6 +182,10 @@ class FirstAnswerTest {
                     gocql.call(new Prepare("UPDATE ks.w USING REQUEST_ID ? SET x = 1 WHERE k = 1 AND c = 1")),
                     ErrorCode.INVALID,
                     "Undefined column name x");
+            assertError(
+                    gocql.call(new Prepare("UPDATE ks.w SET v = :request_id WHERE k = 1 AND c = 1")),
+                    ErrorCode.INVALID,
+                    "Undefined column name v");
             assertError(gocql.call(new Prepare("SELECT v FROM ks.w")), ErrorCode.INVALID, "Undefined column name v");
             assertError(gocql.call(new Prepare("DELETE FROM w WHERE k = 1")), ErrorCode.INVALID, "keyspace");
             assertError(gocql.call(new Prepare("UPDATE ks.w")), ErrorCode.SYNTAX_ERROR, "");
