@@ -3,7 +3,9 @@
 - **Found by** a tester (a model). It is a regression from the fix of [W54](W54-late-copy-of-truncate.md).
 - **Symptom.** With a round trip of 60 ms and no fault, 9 of 10 `CREATE TABLE` and `DROP TABLE` that repeat within a minute get `DriverTimeoutException`.
 - **Cause.** A first statement takes 1.5 s of the 2 s, of which the driver debounces its schema refresh for 1 s. A repeated one adds about seven round trips and 300 ms.
-- **Open.** A longer request timeout avoids it. It has no test.
-- **Attempt.** [A patch](../patches/overlap-response-transit.patch) counts the 250 ms from the check of the responses, and omits one read of the schema. It passes `ResentWriteTest`, but was not run on real nodes.
-  By calculation it saves three round trips, which leaves the statement at about 2 s, and it shortens W54's margin by as much. It was not applied.
-- **Not tried.** The earlier coordinator could report the age of its response, which would remove the wait and two rounds.
+- **Fix.** The earlier coordinator reports a response that is 250 ms old as `RECEIVED`, which saves a receipt and two reads of the schema.
+  The request to resend still waits until the statement itself is 250 ms old, which overlaps its rounds. Without that, the second of two abandoned copies in a paused node could pass for the resend of the first.
+- **Result.** On real nodes with a round trip of 60 ms, repeated statements take 1.67 to 1.82 s, and none of 10 failed.
+- **Test.** `ResentMetadataTest.repeatedSchemaChangeDoesNotWaitForAnOldResponse` counts the receipts.
+- **What remains.** The resend adds 200 to 350 ms there, so on slower links a repeated statement reaches the driver's timeout before a first one does.
+- **Rejected.** [A patch](../patches/overlap-response-transit.patch) counted the 250 ms from the check of the responses. By calculation it left the statement at about 2 s.

@@ -143,7 +143,7 @@ public final class Membership {
         hasTakenAddress = owner != null && !owner.hostId().equals(getHostId());
     }
 
-    /** A decoder for the engines that decodes register commands, which start with 0xF0, and passes on all others. */
+    /** A decoder for the engines that decodes register commands, which start with 0xF0 or 0xF2, and passes on all others. */
     public static CommandDecoder extendDecoder(CommandDecoder other) {
         return RegisterWrite.extendDecoder(other);
     }
@@ -270,9 +270,9 @@ public final class Membership {
         return state == null ? null : ClusterReporter.createReport(state, gossiper.getTable(), context.clock);
     }
 
-    /** Passes false to {@code callback} if the coordinator of {@code origin} may not have sent its response. */
-    public void checkResponseSent(WriteOrigin origin, Consumer<Boolean> callback) {
-        responseChecker.checkResponseSent(origin, callback);
+    /** Asks the coordinator of {@code origin} for its response. Without an answer, that is possibly lost. */
+    public void fetchResponseStatus(WriteOrigin origin, Consumer<WriteOrigin.ResponseStatus> callback) {
+        responseChecker.fetchResponseStatus(origin, callback);
     }
 
     /** Tells the peers that this node stops with every request answered. Runs {@code callback} once all that are up know it. */

@@ -28,7 +28,9 @@ class ResponseCheckTest {
         startCheck(cluster.getNode(2));
         cluster.events.runFor(2 * SECOND);
 
-        assertThat(answers).hasSize(3).containsOnly(status == ResponseStatus.SENT);
+        assertThat(answers)
+                .hasSize(3)
+                .containsOnly(status != ResponseStatus.PENDING && status != ResponseStatus.POSSIBLY_LOST);
     }
 
     @Test
@@ -81,7 +83,8 @@ class ResponseCheckTest {
         coordinator.start();
         cluster.events.runFor(5 * SECOND);
 
-        cluster.nodes.forEach(node -> node.run(() -> node.membership.checkResponseSent(origin, answers::add)));
+        cluster.nodes.forEach(node ->
+                node.run(() -> node.membership.fetchResponseStatus(origin, status -> answers.add(status.isSent()))));
         cluster.events.runFor(2 * SECOND);
 
         assertThat(answers).hasSize(3).containsOnly(isDrained);
@@ -97,7 +100,8 @@ class ResponseCheckTest {
             cluster.events.runFor(5 * SECOND);
         }
 
-        cluster.nodes.forEach(node -> node.run(() -> node.membership.checkResponseSent(origin, answers::add)));
+        cluster.nodes.forEach(node ->
+                node.run(() -> node.membership.fetchResponseStatus(origin, status -> answers.add(status.isSent()))));
         cluster.events.runFor(2 * SECOND);
 
         assertThat(answers).containsExactly(true, true, true);
@@ -155,12 +159,12 @@ class ResponseCheckTest {
 
     private void runCheck(WriteOrigin origin) {
         FakeNode node = cluster.getNode(2);
-        node.run(() -> node.membership.checkResponseSent(origin, answers::add));
+        node.run(() -> node.membership.fetchResponseStatus(origin, status -> answers.add(status.isSent())));
         cluster.events.runFor(2 * SECOND);
     }
 
     private void startCheck(FakeNode node) {
         WriteOrigin origin = new WriteOrigin(coordinator.nodeId, coordinator.incarnation, 1, 10);
-        node.run(() -> node.membership.checkResponseSent(origin, answers::add));
+        node.run(() -> node.membership.fetchResponseStatus(origin, status -> answers.add(status.isSent())));
     }
 }

@@ -13,6 +13,7 @@ import io.rondo.protocol.api.Callback;
 import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.api.Register;
 import io.rondo.protocol.api.WriteOrigin;
+import io.rondo.protocol.api.WriteOrigin.ResponseStatus;
 import io.rondo.protocol.ring.NodeSet;
 import io.rondo.protocol.ring.Ranges;
 import io.rondo.server.client.AnnouncementDelay;
@@ -255,10 +256,11 @@ final class DriverView implements ClusterView {
     }
 
     @Override
-    public CompletableFuture<Boolean> checkResponseSent(WriteOrigin origin) {
-        CompletableFuture<Boolean> isSent = new CompletableFuture<>();
-        controlLoop.execute(() -> membership.checkResponseSent(origin, isSent::complete));
-        return isSent.completeOnTimeout(false, RESPONSE_CHECK_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+    public CompletableFuture<ResponseStatus> fetchResponseStatus(WriteOrigin origin) {
+        CompletableFuture<ResponseStatus> status = new CompletableFuture<>();
+        controlLoop.execute(() -> membership.fetchResponseStatus(origin, status::complete));
+        return status.completeOnTimeout(
+                ResponseStatus.POSSIBLY_LOST, RESPONSE_CHECK_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
     }
 
     @Override

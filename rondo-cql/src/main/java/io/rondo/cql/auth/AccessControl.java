@@ -106,10 +106,20 @@ public final class AccessControl {
         CompletableFuture<@Nullable PasswordHash> hash = password == null
                 ? CompletableFuture.completedFuture(null)
                 : hashIfPermitted(password, statement, actor, scope);
+        PasswordChange passwordChange = password != null && statement instanceof RoleStatement.AlterRole alter
+                ? new PasswordChange(
+                        guard,
+                        () -> findStoredHash(alter.role()),
+                        stored -> runStatementHash(actor, () -> stored.matches(password)))
+                : null;
         // The guard must also see a statement that fails, or another of its copies could apply later.
         return hash.handle((_, _) -> true)
                 .thenCompose(_ -> roles.updateSnapshot(
-                        current -> new RoleEditor(current.value(), actor, scope).apply(statement, hash.join()), guard))
+                        current -> new RoleEditor(current.value(), actor, scope)
+                                .apply(
+                                        statement,
+                                        passwordChange == null ? hash.join() : passwordChange.selectHash(hash.join())),
+                        passwordChange == null ? guard : passwordChange))
                 .thenApply(change -> new RoleEditor(change.before(), actor, scope).getResult(statement));
     }
 
@@ -171,9 +181,17 @@ public final class AccessControl {
             String password, RoleStatement statement, Identity actor, SchemaScope scope) {
         return roles.refresh().thenCompose(snapshot -> {
             new RoleEditor(snapshot.value(), actor, scope).apply(statement, null);
-            Supplier<CompletableFuture<PasswordHash>> hash = () -> runHash(() -> PasswordHash.create(password));
-            return actor.isSuperuser() ? hash.get() : runWithPermit(passwordChangePermits, hash);
+            return runStatementHash(actor, () -> PasswordHash.create(password));
         });
+    }
+
+    private <T> CompletableFuture<T> runStatementHash(Identity actor, Supplier<T> task) {
+        return actor.isSuperuser() ? runHash(task) : runWithPermit(passwordChangePermits, () -> runHash(task));
+    }
+
+    private @Nullable PasswordHash findStoredHash(String name) {
+        Role role = roles.getSnapshot().value().byName().get(name);
+        return role == null ? null : role.password();
     }
 
     private Identity verify(String name, String password, StoredValue.Snapshot<Roles> snapshot) {

@@ -2,6 +2,7 @@ package io.rondo.cql.plan;
 
 import io.rondo.cql.CqlException;
 import io.rondo.protocol.api.WriteOrigin;
+import io.rondo.protocol.api.WriteOrigin.ResponseStatus;
 import java.util.function.Consumer;
 
 /** The frame of a write without a request ID, which may be one of several copies that a driver has sent. */
@@ -9,7 +10,12 @@ public interface StampedFrame {
     WriteStamp getStamp();
 
     /** Passes false to {@code action} if the response to the write of {@code origin} may not have been sent, or that to this one cannot be. */
-    void checkResponseSent(WriteOrigin origin, Consumer<Boolean> action);
+    default void checkResponseSent(WriteOrigin origin, Consumer<Boolean> action) {
+        fetchResponseStatus(origin, status -> action.accept(status.isSent()));
+    }
+
+    /** Like {@link #checkResponseSent}, with the status of the response. */
+    void fetchResponseStatus(WriteOrigin origin, Consumer<ResponseStatus> action);
 
     /** Passes true to {@code action} if a Java client sends no further frame, and would resend this write after {@code UNPREPARED}. */
     default void checkClientPause(Consumer<Boolean> action) {

@@ -120,6 +120,7 @@ final class Request extends BoundedExecution {
     }
 
     StoredValue.Guard createMetadataGuard() {
+        getStamper().markMetadataStatement();
         return MetadataGuard.create(this, environment.database(), environment.executor());
     }
 
@@ -287,7 +288,7 @@ final class Request extends BoundedExecution {
             isAnswered = true;
             finishMetering();
             if (stamper != null || response instanceof Unprepared) {
-                getStamper().recordResponse(response instanceof Unprepared);
+                getStamper().recordResponse(response);
             }
             getSession().getResponder().respond(frame.streamId(), response, warnings);
             if (stamper != null) {

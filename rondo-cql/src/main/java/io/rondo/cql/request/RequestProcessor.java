@@ -85,7 +85,7 @@ public final class RequestProcessor {
                 executor,
                 lowPriority,
                 ReadBudget.createDefault(executor),
-                new ResponseTracker(),
+                new ResponseTracker(clock),
                 new PreparationTracker(),
                 new AtomicLongArray(Failure.values().length),
                 accessControl);
@@ -308,7 +308,10 @@ public final class RequestProcessor {
         List<Grant> required = Grant.extendForRequestId(
                 statement.getRequiredGrants(), statement.getStatement(), request.hasRequestIdPayload());
         request.setRequiredGrants(required);
-        if (request.findDenial() == null) {
+        // A DROP revokes the grant that its copies need, so their denial must pass the guard in SchemaCommands.
+        if (request.findDenial() == null
+                || statement.getStatement() instanceof SchemaStatement.DropTable
+                || statement.getStatement() instanceof SchemaStatement.DropKeyspace) {
             executePermitted(request, statement);
         } else {
             authorize(request, required, () -> executePermitted(request, statement));

@@ -1,5 +1,8 @@
 package io.rondo.cql.request;
 
+import com.datastax.oss.protocol.internal.Message;
+import com.datastax.oss.protocol.internal.response.error.Unprepared;
+import com.datastax.oss.protocol.internal.response.result.SchemaChange;
 import io.rondo.cql.plan.StampedFrame;
 import io.rondo.cql.plan.WriteStamp;
 import io.rondo.protocol.api.WriteOrigin;
@@ -13,6 +16,8 @@ final class RequestStamper {
     private @Nullable WriteOrigin pendingOrigin;
     private long hash;
     private boolean isRetry;
+    private boolean isMetadataStatement;
+    private boolean startsJavaSchemaRefresh;
 
     RequestStamper(Environment environment, Request request) {
         this.environment = environment;
@@ -49,14 +54,24 @@ final class RequestStamper {
         return new StampedRequest(environment, request, stamp, preparedId, isRetry);
     }
 
+    void markMetadataStatement() {
+        isMetadataStatement = true;
+    }
+
     void recordFlush() {
         if (pendingOrigin != null) {
+            if (isMetadataStatement) {
+                environment.responseTracker().recordMetadataResponse(pendingOrigin, startsJavaSchemaRefresh);
+            }
             environment.responseTracker().removePendingWrite(pendingOrigin);
         }
     }
 
-    void recordResponse(boolean isUnprepared) {
+    void recordResponse(Message response) {
         Session session = request.getSession();
+        boolean isUnprepared = response instanceof Unprepared;
+        startsJavaSchemaRefresh =
+                response instanceof SchemaChange && session.getDriver().isJava();
         if (isRetry) {
             session.getExpectedRetries().removeRetry(hash);
         }

@@ -5,6 +5,7 @@ import io.rondo.cql.plan.StampedFrame;
 import io.rondo.cql.plan.WriteStamp;
 import io.rondo.cql.plan.WriteStamp.Renewal;
 import io.rondo.protocol.api.WriteOrigin;
+import io.rondo.protocol.api.WriteOrigin.ResponseStatus;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -39,15 +40,15 @@ record StampedRequest(
     }
 
     @Override
-    public void checkResponseSent(WriteOrigin origin, Consumer<Boolean> action) {
+    public void fetchResponseStatus(WriteOrigin origin, Consumer<ResponseStatus> action) {
         Executor executor = request.getSession().getDriver().isPython()
                 ? CompletableFuture.delayedExecutor(
                         PYTHON_CHECK_DELAY_MILLIS, TimeUnit.MILLISECONDS, environment.executor())
                 : environment.executor();
         request.continueAfter(
-                environment.cluster().checkResponseSent(origin).thenApplyAsync(Function.identity(), executor),
+                environment.cluster().fetchResponseStatus(origin).thenApplyAsync(Function.identity(), executor),
                 // A driver that has lost this connection may have resent this very request.
-                isSent -> action.accept(isSent && !request.getSession().isClosed()));
+                status -> action.accept(request.getSession().isClosed() ? ResponseStatus.POSSIBLY_LOST : status));
     }
 
     @Override

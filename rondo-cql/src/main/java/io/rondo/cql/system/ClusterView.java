@@ -2,6 +2,7 @@ package io.rondo.cql.system;
 
 import io.rondo.cql.ddl.Replication;
 import io.rondo.protocol.api.WriteOrigin;
+import io.rondo.protocol.api.WriteOrigin.ResponseStatus;
 import io.rondo.protocol.ring.Ranges;
 import java.net.InetSocketAddress;
 import java.util.List;
@@ -86,8 +87,8 @@ public interface ClusterView {
     /** The origin of a write that this node coordinates. */
     WriteOrigin createWriteOrigin(long connectionId, long driverTimestamp);
 
-    /** False if the coordinator of {@code origin} may not have sent its response. */
-    CompletableFuture<Boolean> checkResponseSent(WriteOrigin origin);
+    /** What the coordinator of {@code origin} knows of its response. Without an answer, it is possibly lost. */
+    CompletableFuture<ResponseStatus> fetchResponseStatus(WriteOrigin origin);
 
     /** Calls {@code listener} with a peer's client address, on any thread, after {@link #getPeers} shows the change. */
     void addListener(BiConsumer<Change, InetSocketAddress> listener);

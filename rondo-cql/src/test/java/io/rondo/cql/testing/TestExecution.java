@@ -9,6 +9,7 @@ import io.rondo.cql.plan.WriteStamp;
 import io.rondo.cql.schema.Schema;
 import io.rondo.protocol.api.Database;
 import io.rondo.protocol.api.WriteOrigin;
+import io.rondo.protocol.api.WriteOrigin.ResponseStatus;
 import io.rondo.protocol.host.Clock;
 import io.rondo.protocol.ring.Ranges;
 import java.util.List;
@@ -53,8 +54,8 @@ public record TestExecution(
     }
 
     @Override
-    public void checkResponseSent(WriteOrigin origin, Consumer<Boolean> action) {
-        action.accept(false);
+    public void fetchResponseStatus(WriteOrigin origin, Consumer<ResponseStatus> action) {
+        action.accept(ResponseStatus.POSSIBLY_LOST);
     }
 
     @Override

@@ -31,7 +31,7 @@ public final class ResponseChecker {
     private static final int RELAY_COUNT = 8;
 
     private static final class Query {
-        final List<Consumer<Boolean>> callbacks = new ArrayList<>();
+        final List<Consumer<ResponseStatus>> callbacks = new ArrayList<>();
         final long deadlineMicros;
         Scheduler.Timer timer = Scheduler.Timer.NONE;
         boolean mayUseRelay;
@@ -51,12 +51,12 @@ public final class ResponseChecker {
         this.context = context;
     }
 
-    /** Passes false to {@code callback} if the response may not have been sent. */
-    public void checkResponseSent(WriteOrigin origin, Consumer<Boolean> callback) {
+    /** Waits while the response is pending. After the timeout it counts as possibly lost. */
+    public void fetchResponseStatus(WriteOrigin origin, Consumer<ResponseStatus> callback) {
         joinQuery(origin, callback).mayUseRelay = true;
     }
 
-    private Query joinQuery(WriteOrigin origin, Consumer<Boolean> callback) {
+    private Query joinQuery(WriteOrigin origin, Consumer<ResponseStatus> callback) {
         Query query = queries.computeIfAbsent(origin, _ -> new Query(context.getNowMicros() + TIMEOUT_MICROS));
         query.callbacks.add(callback);
         if (query.callbacks.size() == 1) {
@@ -98,9 +98,9 @@ public final class ResponseChecker {
             context.send(sender, new ResponseStatusReply(origin, getLocalStatus(origin)));
             return;
         }
-        joinQuery(origin, isSent -> {
-            if (isSent) {
-                context.send(sender, new ResponseStatusReply(origin, ResponseStatus.SENT));
+        joinQuery(origin, status -> {
+            if (status.isSent()) {
+                context.send(sender, new ResponseStatusReply(origin, status));
             }
         });
     }
@@ -163,7 +163,7 @@ public final class ResponseChecker {
             scheduleRequest(origin, query, POLL_INTERVAL_MICROS);
         } else {
             queries.remove(origin);
-            query.callbacks.forEach(callback -> callback.accept(status == ResponseStatus.SENT));
+            query.callbacks.forEach(callback -> callback.accept(status));
         }
     }
 }

@@ -1222,7 +1222,7 @@ class ResentWriteTest {
 
         assertThat(status.get()).isEqualTo(ResponseStatus.PENDING);
         assertThat(stalled.receive().message).isInstanceOf(Result.class);
-        assertThat(node.checkResponseSent(origin).get()).isTrue();
+        assertThat(node.fetchResponseStatus(origin).get()).isEqualTo(ResponseStatus.SENT);
     }
 
     @ParameterizedTest

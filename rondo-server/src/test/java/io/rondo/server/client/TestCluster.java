@@ -273,13 +273,13 @@ final class TestCluster implements AutoCloseable {
         }
 
         @Override
-        public CompletableFuture<Boolean> checkResponseSent(WriteOrigin origin) {
+        public CompletableFuture<ResponseStatus> fetchResponseStatus(WriteOrigin origin) {
             if (timesOutNextResponseCheck.getAndSet(false)) {
-                return CompletableFuture.completedFuture(false);
+                return CompletableFuture.completedFuture(ResponseStatus.POSSIBLY_LOST);
             }
             TestNode coordinator = nodes.get(origin.nodeId());
             return coordinator.loop.supply(
-                    () -> coordinator.processor.getResponseTracker().getStatus(origin) == ResponseStatus.SENT);
+                    () -> coordinator.processor.getResponseTracker().getStatus(origin));
         }
 
         @Override

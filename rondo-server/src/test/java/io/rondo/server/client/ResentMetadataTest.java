@@ -1,0 +1,134 @@
+package io.rondo.server.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.datastax.oss.protocol.internal.Message;
+import com.datastax.oss.protocol.internal.ProtocolConstants.ConsistencyLevel;
+import com.datastax.oss.protocol.internal.ProtocolConstants.Opcode;
+import com.datastax.oss.protocol.internal.request.AuthResponse;
+import com.datastax.oss.protocol.internal.request.Query;
+import com.datastax.oss.protocol.internal.request.Startup;
+import com.datastax.oss.protocol.internal.request.query.QueryOptions;
+import com.datastax.oss.protocol.internal.response.Result;
+import com.datastax.oss.protocol.internal.response.error.ReadTimeout;
+import com.datastax.oss.protocol.internal.response.result.SchemaChange;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** One session of Java driver 4 sends equal statements on the schema or the roles through two nodes. */
+class ResentMetadataTest {
+    private static final String CREATE = "CREATE TABLE ks.own (k int PRIMARY KEY, v int)";
+    private static final String DROP = "DROP TABLE ks.own";
+
+    private TestCluster cluster;
+    private RawClient first;
+    private RawClient second;
+
+    @BeforeEach
+    void startCluster() throws Exception {
+        cluster = new TestCluster(2, TestCluster.DEFAULT_LIMITS, true);
+        cluster.nodes.getFirst().accessControl.setSuperuser("admin", "secret").get();
+        try (RawClient admin = openConnection(0, "admin", "secret")) {
+            admin.createTestTable();
+            admin.query("CREATE ROLE app WITH PASSWORD = 'secret' AND LOGIN = true");
+            admin.query("GRANT CREATE ON KEYSPACE ks TO app");
+        }
+        first = openConnection(0, "app", "secret");
+        second = openConnection(1, "app", "secret");
+        assertThat(first.call(createQuery(CREATE, 1))).isInstanceOf(SchemaChange.class);
+    }
+
+    @AfterEach
+    void stopCluster() throws Exception {
+        first.close();
+        second.close();
+        cluster.close();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"ALTER TABLE ks.own DROP v", DROP})
+    void errorOfACopyDoesNotOvertakeTheSchemaRefreshOfTheDriver(String statement) throws IOException {
+        long startNanos = System.nanoTime();
+        assertThat(first.call(createQuery(statement, 10))).isInstanceOf(SchemaChange.class);
+
+        assertThat(second.call(createQuery(statement, 11)).opcode).isEqualTo(Opcode.ERROR);
+
+        assertThat(System.nanoTime() - startNanos).isGreaterThanOrEqualTo(1_400_000_000);
+    }
+
+    @Test
+    void repeatedSchemaChangeDoesNotWaitForAnOldResponse() throws Exception {
+        assertThat(first.call(createQuery(DROP, 10))).isInstanceOf(SchemaChange.class);
+        cluster.monotonicOffsetMicros.addAndGet(2_000_000);
+        AtomicInteger receiptCount = new AtomicInteger();
+        cluster.resultInterceptor = delivery -> {
+            receiptCount.incrementAndGet();
+            delivery.run();
+        };
+
+        assertThat(second.call(createQuery(CREATE, 20))).isInstanceOf(ReadTimeout.class);
+
+        assertThat(receiptCount).as("a third round would follow the wait").hasValue(2);
+        assertThat(second.call(createQuery(CREATE, 21))).isInstanceOf(SchemaChange.class);
+    }
+
+    @Test
+    void passwordChangeThatLosesToAnEqualOneNeedsNoResend() throws Exception {
+        assertThat(changePasswordConcurrently("new")).isInstanceOf(Result.class);
+        openConnection(0, "app", "new").close();
+    }
+
+    @Test
+    void passwordChangeThatLosesToAnotherPasswordStoresItsOwn() throws Exception {
+        assertThat(changePasswordConcurrently("other")).isInstanceOf(Result.class);
+        openConnection(0, "app", "new").close();
+    }
+
+    /** The response to a change to the password "new", which one to {@code winningPassword} overtakes. */
+    private Message changePasswordConcurrently(String winningPassword) throws Exception {
+        String template = "ALTER ROLE app WITH PASSWORD = '%s'";
+        CompletableFuture<Runnable> write = new CompletableFuture<>();
+        MemoryRegister roles = cluster.nodes.getLast().rolesRegister;
+        roles.writeInterceptor = write::complete;
+        second.send(RawClient.encode(1, createQuery(template.formatted("new"), 10)));
+        Runnable pausedWrite = write.get();
+        roles.writeInterceptor = Runnable::run;
+        assertThat(first.call(createQuery(template.formatted(winningPassword), 11)))
+                .isInstanceOf(Result.class);
+        pausedWrite.run();
+        return second.receive().message;
+    }
+
+    private RawClient openConnection(int nodeIndex, String role, String password) throws IOException {
+        RawClient client = new RawClient(cluster.nodes.get(nodeIndex).address);
+        client.call(new Startup(Map.of("DRIVER_NAME", "Apache Cassandra Java Driver", "CLIENT_ID", "client")));
+        assertThat(client.call(new AuthResponse(UTF_8.encode("\0" + role + "\0" + password))).opcode)
+                .isEqualTo(Opcode.AUTH_SUCCESS);
+        return client;
+    }
+
+    private static Query createQuery(String statement, long timestamp) {
+        return new Query(
+                statement,
+                new QueryOptions(
+                        ConsistencyLevel.ONE,
+                        List.of(),
+                        Map.of(),
+                        false,
+                        -1,
+                        null,
+                        ConsistencyLevel.SERIAL,
+                        timestamp,
+                        null,
+                        QueryOptions.NO_NOW_IN_SECONDS));
+    }
+}
