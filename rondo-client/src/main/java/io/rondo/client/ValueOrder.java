@@ -73,9 +73,10 @@ final class ValueOrder {
             parts.clear();
             entries.values().forEach(parts::addAll);
         }
-        ByteBuffer sorted = ByteBuffer.allocate(parts.stream()
-                .mapToInt(part -> Integer.BYTES + (part == null ? 0 : part.remaining()))
-                .sum());
+        ByteBuffer sorted = ByteBuffer.allocate(Integer.BYTES
+                + parts.stream()
+                        .mapToInt(part -> Integer.BYTES + (part == null ? 0 : part.remaining()))
+                        .sum());
         if (isCollection(type)) {
             sorted.putInt(parts.size() / width);
         }
