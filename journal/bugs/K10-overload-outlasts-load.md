@@ -19,3 +19,5 @@ Extending the timeouts of every peer gave 236. It was not kept, because it delay
 
 **Tried since.** A smaller `CommandWindow` does not end it. On two seeds, 49 and 47 of the test's 50 later trades fail, and still 25 and 25 with a window of 2, because commands stop counting once they are overdue or batched.
 A fix would have to limit the work in flight across all coordinators, before any of them has measured the overload.
+
+Repeated forwarded reads could sustain an overload too. [K21](K21-errors-under-heavy-load.md) has that fix.

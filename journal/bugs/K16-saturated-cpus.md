@@ -84,6 +84,14 @@ Unserved requests in every alternation, with seed 2 on 3 cores of a busy machine
 | With `ScrubPacer`; then 0.4.0 | 34; 40 | 166; 0 | 3; 0 | 0; 0 |
 | About `632c8918` | 0, 0, 6 | 0, 86, 0 | 0, 0, 0 | 0, 0, 0 |
 | 0.4.0, in turn on the same cores | 1, 0, 0 | 0, 0, 0 | 0, 0, 0 | 0, 0, 0 |
+| `2a346094` | 0, 0, 0 | 1, 0, 4 | 0, 0, 0 | 0, 0, 0 |
+| 0.4.0, in turn on the same cores | 0, 0, 0 | 0, 0, 0 | 0, 0, 0 | 0, 0, 0 |
+| `5d6eb438` with the fix of [K21](K21-errors-under-heavy-load.md)'s repeated reads | 7, 0, 0 | 0, 0, 0 | 0, 0, 0 | 0, 0, 0 |
+| 0.4.0, in turn on the same cores | 0, 0, 0 | 0, 0, 0 | 0, 0, 0 | 0, 0, 0 |
+
+[By reason](../scripts/count-unserved.py), those last 12 were 7 `contention`, 3 `WriteTimeout`, a timeout of the driver and a `partition_blocked`. All had several partitions, and came during a join.
+In one more pair of `resize`, with none unserved, each thread's processor time was sampled. The loops took 37.5 s against 33.2 in 0.4.0, and the compilers 12.2 against 10.3, while the journal and the row store took less.
+Both builds saturated the 3 cores in the last 10 s of the join. That showed no single cause, so admission control was not changed again.
 
 A chain still has a transaction of each node, and each takes two messages. A cold node delays every chain that it coordinates. `SlowClusterScenarioTest` has a test for each, which is expected to fail.
 Left to try: the warm-up for joiners alone, and merging the queues of a group at once instead of token by token.

@@ -6,4 +6,8 @@
 - **300 nodes.** At `d417e64f`, 30 nodes joined 300 on 26 saturated CPUs, with one clock 300 ms fast. The generator had two CPUs of its own, and sent 2,000 requests a second.
   In the intervals that were read, that rate held and the p99 was 0.3 to 0.85 s, but at least three requests failed. So the nodes stall, not the generator. The run's totals were lost.
 - **Cause.** Not established. Starting processes probably take the CPU time of the serving ones, which alone used 2.1 of the three CPUs. [U34](U34-stale-verdict-of-a-slow-disk.md) is one cause of refusals at that scale.
-- **Open.** No fix was tried, and no test shows it.
+- **In the simulator.** Two replicas of a range moved to joiners among 33 nodes, at 100 requests a second. With packet delays of up to 150 ms and one clock 300 ms fast, no request failed.
+  Requests fail once slow joiners are the majority of the new set. With 4.5 ms for each of their tasks, 39 to 77 of 600 failed in the joint phase, with or without the fast clock, and none before or after the move.
+  In that phase the joiners got about 4,200 messages, against 2,100 afterwards, with twice the pings and over 1.5 times the probes. A new cluster on the same replicas failed 6 to 18 at first, so timeouts that have not yet adapted probably contribute.
+  The simulator charges a ping as much as a write, and **it is not shown that the real runs failed for this cause.** They were not repeated.
+- **Open.** No fix was tried, and that of [K21](K21-errors-under-heavy-load.md)'s repeated reads does not end it. `ColdJoinerScenarioTest` is expected to fail, and does on all of ten seeds.

@@ -102,6 +102,19 @@ With a round trip of 30 ms, the rule lowered the errors of a burst at 2,000 a se
 
 A cold cluster near its capacity still refuses part of a burst, and took over 10 s to clear its backlog. Long links, slow disks and fewer than about 470 tokens keep the old rules, and with them the collapse.
 
+The same two bursts on new clusters, with the generator on the nodes' 4 CPUs:
+
+| Build | Errors of first bursts | Of second bursts |
+|---|---|---|
+| `2a346094` | 5,182 | 265 |
+| `cec9babd` | 2,094, 3,360, 6,063, 7,997 | 91, 897, 1,308, not run |
+
+All but 5 refusals were for `contention`, and the other errors at `cec9babd` were timeouts of the driver. No run collapsed: after the stop, the cold cluster served about 5,000 trades a second, which leaves a tenth of its capacity for the backlog.
+The stop releases up to 5,850 requests at once, and each must start within 1 s, so that capacity implies refusals. In the last run, the compilers took between a seventh and two fifths of the nodes' processor time.
+In four of the five first bursts, goodput fell again in the last seconds. In the sampled run, that coincided with a burst of work in the row writers. Nothing was changed.
+
+`allWritesSucceedAfterALargeBurst` [passes](../scripts/RunSeeds.java) on the seeds 1 to 100, with 300 and with 1,000 tokens, at `2a346094` and at `cec9babd`.
+
 A burst far beyond capacity fails later writes for longer than a request timeout: `SaturationScenarioTest.burstOnSixNodesDrainsWithinOneRequestTimeout` is expected to fail. Of its 50 writes, 29 and 27 fail on two seeds, and 4 and 4 with a window of 2.
 
 On the same six nodes, 6,000 clients of 900 players still end in large batches, with 83 to 8,336 errors in 4 s. One queue, larger batches and no deferred votes gave 0 to 6,822, which decides nothing.
