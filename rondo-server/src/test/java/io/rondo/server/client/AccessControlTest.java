@@ -23,6 +23,7 @@ import com.datastax.oss.protocol.internal.response.result.Prepared;
 import com.datastax.oss.protocol.internal.response.result.Rows;
 import io.rondo.cql.Murmur3Partitioner;
 import io.rondo.cql.type.Values;
+import io.rondo.testing.KnownBug;
 import java.io.IOException;
 import java.util.List;
 import java.util.UUID;
@@ -148,6 +149,19 @@ class AccessControlTest {
 
     @Test
     void pausedCreationGrantsNothingOnALaterTableOfItsName() throws Exception {
+        assertError(readTableRecreatedDuringCreation(), ErrorCode.UNAUTHORIZED, "no SELECT permission");
+    }
+
+    @Test
+    void pausedCreationGrantsNothingOnALaterTableDuringAnUpgrade() throws Exception {
+        cluster.supportsRelease06 = false;
+
+        Message response = readTableRecreatedDuringCreation();
+
+        KnownBug.expectFailure("G8", () -> assertThat(response).isNotInstanceOf(Rows.class));
+    }
+
+    private Message readTableRecreatedDuringCreation() throws Exception {
         String create = "CREATE TABLE ks.recreated (k int PRIMARY KEY)";
         String drop = "DROP TABLE ks.recreated";
         run(admin, "GRANT CREATE ON KEYSPACE ks TO app");
@@ -160,8 +174,7 @@ class AccessControlTest {
 
         Message response = user.query("SELECT * FROM ks.recreated WHERE k = 1");
         run(admin, drop);
-
-        assertError(response, ErrorCode.UNAUTHORIZED, "no SELECT permission");
+        return response;
     }
 
     @Test

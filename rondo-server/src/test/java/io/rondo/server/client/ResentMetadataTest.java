@@ -12,7 +12,9 @@ import com.datastax.oss.protocol.internal.request.Startup;
 import com.datastax.oss.protocol.internal.request.query.QueryOptions;
 import com.datastax.oss.protocol.internal.response.Result;
 import com.datastax.oss.protocol.internal.response.error.ReadTimeout;
+import com.datastax.oss.protocol.internal.response.error.WriteTimeout;
 import com.datastax.oss.protocol.internal.response.result.SchemaChange;
+import io.rondo.testing.KnownBug;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -63,6 +65,18 @@ class ResentMetadataTest {
         assertThat(second.call(createQuery(statement, 11)).opcode).isEqualTo(Opcode.ERROR);
 
         assertThat(System.nanoTime() - startNanos).isGreaterThanOrEqualTo(1_400_000_000);
+    }
+
+    @Test
+    void copyGetsNoRejectionDuringASlowSchemaRefresh() throws IOException {
+        String statement = "ALTER TABLE ks.own DROP v";
+        assertThat(first.call(createQuery(statement, 10))).isInstanceOf(SchemaChange.class);
+        cluster.monotonicOffsetMicros.addAndGet(2_000_000);
+
+        Message response = second.call(createQuery(statement, 11));
+        Message lastResponse = response instanceof ReadTimeout ? second.call(createQuery(statement, 12)) : response;
+
+        KnownBug.expectFailure("W84", () -> assertThat(lastResponse).isInstanceOfAny(Result.class, WriteTimeout.class));
     }
 
     @Test
