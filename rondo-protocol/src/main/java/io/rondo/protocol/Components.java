@@ -59,6 +59,7 @@ import io.rondo.protocol.runtime.Scheduler;
 import io.rondo.protocol.runtime.TransferThrottle;
 import io.rondo.protocol.scrub.Scrubber;
 import io.rondo.protocol.state.CachePrefetcher;
+import io.rondo.protocol.state.RangeState;
 import io.rondo.protocol.state.ReplicaState;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
@@ -240,7 +241,7 @@ final class Components {
                 waits,
                 watermarks,
                 diskSpaceGuard,
-                this::getBarriers);
+                this::requestBarrier);
         rowRepair = new RowRepair(
                 self,
                 diskSpaceGuard,
@@ -356,7 +357,7 @@ final class Components {
         }
     }
 
-    private BarrierRounds getBarriers() {
-        return barriers;
+    private void requestBarrier(RangeState range, long minMicros) {
+        barriers.requestRound(range, minMicros);
     }
 }

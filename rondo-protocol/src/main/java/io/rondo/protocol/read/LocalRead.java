@@ -145,7 +145,7 @@ final class LocalRead extends Read {
         } else if (reader.watermarks.isCompleteWithMajority(replica, probe.firstToken(), micros)) {
             readResult(micros);
         } else if (reader.diskSpaceGuard.hasJournalSpace(shards)) {
-            reader.barriers.get().requestRound(replica, micros);
+            reader.barrierRequester.accept(replica, micros);
             reader.scheduler.schedule(reader.settings.minRetryMicros(), () -> awaitBarrier(micros));
         } else {
             fail(Failure.DISK_FULL);

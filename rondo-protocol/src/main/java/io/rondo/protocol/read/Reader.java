@@ -8,7 +8,6 @@ import io.rondo.protocol.admission.Capacity;
 import io.rondo.protocol.api.Callback;
 import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.api.ReadResult;
-import io.rondo.protocol.barrier.BarrierRounds;
 import io.rondo.protocol.host.Event;
 import io.rondo.protocol.host.Observer;
 import io.rondo.protocol.message.DelegatedRead;
@@ -42,7 +41,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Supplier;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,7 +67,7 @@ public final class Reader {
     final DependencyWaits waits;
     final Watermarks watermarks;
     final DiskSpaceGuard diskSpaceGuard;
-    final Supplier<BarrierRounds> barriers;
+    final ObjLongConsumer<RangeState> barrierRequester;
     final AdmissionController admission;
     private final Long2ObjectMap<Read> reads = new Long2ObjectOpenHashMap<>();
     private final Set<ForwardedReadId> pendingForwardedReads = new HashSet<>();
@@ -91,7 +90,7 @@ public final class Reader {
             DependencyWaits waits,
             Watermarks watermarks,
             DiskSpaceGuard diskSpaceGuard,
-            Supplier<BarrierRounds> barriers) {
+            ObjLongConsumer<RangeState> barrierRequester) {
         this.self = self;
         this.rowDamage = rowDamage;
         this.settings = settings;
@@ -108,7 +107,7 @@ public final class Reader {
         this.waits = waits;
         this.watermarks = watermarks;
         this.diskSpaceGuard = diskSpaceGuard;
-        this.barriers = barriers;
+        this.barrierRequester = barrierRequester;
         this.admission = admission;
     }
 
