@@ -36,6 +36,7 @@ Other designs were only examined:
 
 **Mistakes of the first version.** A peer confirmed the time of a node that lacked the gap (2 of 20 seeds of `stepThatSucceedsAmidFaultsIsFinal`), so pongs now name the gap's epoch.
 On real nodes, `TTL()` was too low after a restore into a cluster with a gap, because it was limited to the stored TTL.
+A tester (a model) showed that a node which had missed the end of a lag dated the next outage by it, so older cells were spared. Nodes now also store and report the decreases.
 
 **Still open.** Newer cells lose the step, as all did before, in these cases:
 
@@ -45,7 +46,12 @@ On real nodes, `TTL()` was too low after a restore into a cluster with a gap, be
 | The cell was written before the wall clocks showed the lag, or before the upgrade | No node has dated the lag. A reboot alone does not show that it has caused one. |
 | The gap takes effect later than its own length | A write time after its end can be from before or after the step. `simulate --clock-steps --cql --seed 731` fails `EXPIRY` so, as the only one of seeds 1 to 1,400 at the commit of this sentence. Blocking TTLs until a prepared step is decided would miss the nodes that were not prepared, and was not built. |
 
-Without a full stop, as after a suspension, cells from the last 4 s before the outage are spared too, and expire late.
+Some older cells are now spared too, and expire late, although the step used to count for them:
+
+- those of the last 4 s before a suspension, and of up to 10 minutes before a full stop of release 0.4.0, which saved its time that rarely;
+- those written while all wall clocks were fast, if the clocks were corrected during the outage.
+
+A restore into a cluster that has itself taken a step lowers the write time of a cell that is dated within the gap, if no TTL gives its expiry otherwise.
 
 **Tests.** `TtlStartTest.stopWithoutRebootCountsDespiteAClockStep` and `stepSparesCellsWrittenSinceTheOutage`, `KernelClocksTest`, `ClockGapTest`, `GapConversionTest`, `CampaignTest.clockStepsShortenNoTtl`,
 `ClockIT.servesAfterLongOutageAndCountsItOnlyOnCommand`. Expected to fail: `TtlStartTest.outageWithARebootOfAllMachinesCounts`, and one test of `ClockGapTest` for each open case.

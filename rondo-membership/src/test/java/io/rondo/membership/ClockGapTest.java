@@ -55,6 +55,32 @@ class ClockGapTest {
     }
 
     @Test
+    void lagThatEndedWhileANodeWasDownDatesNoLaterOutage() {
+        cluster.nodes.forEach(node -> node.skewMicros = 2 * OUTAGE_MICROS);
+        cluster.events.runFor(10 * SECOND);
+        cluster.getNode(3).kill();
+        cluster.nodes.forEach(node -> node.skewMicros = 0);
+        cluster.events.runFor(10 * SECOND);
+        rebootAfterOutage(cluster.nodes);
+
+        assertThat(stepClock(3, StepMode.WITH_MAJORITY).isAccepted()).isTrue();
+
+        assertAgesAreTrue();
+    }
+
+    @Test
+    void outageThatCancelsAnErrorOfTheWallClocksCountsForOlderCells() {
+        cluster.nodes.forEach(node -> node.skewMicros = OUTAGE_MICROS);
+        cluster.events.runFor(10 * SECOND);
+        cluster.nodes.forEach(node -> node.skewMicros = 0);
+        rebootAfterOutage(cluster.nodes);
+
+        assertThat(stepClock(1, StepMode.WITH_MAJORITY).isAccepted()).isTrue();
+
+        KnownBug.expectFailure("K6", this::assertAgesAreTrue);
+    }
+
+    @Test
     void stepWithoutMajorityIsRefusedWhileAnIncompleteStepMayAddToIt() {
         interruptStepAfterItsCommit();
 

@@ -8,6 +8,7 @@ import io.rondo.cql.row.StoredRow;
 import io.rondo.protocol.bytes.ByteView;
 import io.rondo.protocol.ring.ClockGaps;
 import io.rondo.protocol.ring.ClockGaps.Gap;
+import io.rondo.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -42,6 +43,15 @@ class GapConversionTest {
 
         assertThat(cell.getWriteMicros()).isEqualTo(20 * SECOND);
         assertThat(cell.getTtlSeconds()).isEqualTo(60);
+    }
+
+    @Test
+    void cellThatIsDatedWithinAGapOfTheTargetKeepsItsWriteTime() {
+        ClockGaps gaps = new ClockGaps(List.of(new Gap(2, 10 * SECOND, 30 * SECOND, 1000 * SECOND)));
+
+        Cell cell = convertCell(new GapConversion(ClockGaps.NONE, gaps), 990 * SECOND, 60, 0);
+
+        KnownBug.expectFailure("K6", () -> assertThat(cell.getWriteMicros()).isEqualTo(990 * SECOND));
     }
 
     private static Cell convertCell(GapConversion conversion, long writeMicros, int ttlSeconds, long shiftMicros) {

@@ -2,6 +2,7 @@ package io.rondo.membership.clock;
 
 import io.rondo.membership.message.ControlMessage.LagReply;
 import io.rondo.membership.message.ControlMessage.LagRequest;
+import io.rondo.membership.message.LagDecrease;
 import io.rondo.membership.message.LagLevel;
 import io.rondo.membership.runtime.ClusterClock;
 import io.rondo.membership.runtime.Context;
@@ -20,13 +21,14 @@ final class LagHistory {
     private static final int MAX_LEVEL_COUNT = 64;
 
     /** Peers may start TTLs this long before this node is settled. A resumed time is further beyond every write before the outage. */
-    private static final long MAX_DETECTION_DELAY_MICROS = 4_000_000;
+    static final long MAX_DETECTION_DELAY_MICROS = 4_000_000;
 
     /**
      * @param levels ascending in both components
+     * @param decreases likewise
      * @param preparedEpoch the last epoch whose successor may add gaps, or 0
      */
-    private record Stored(List<LagLevel> levels, int preparedEpoch) {}
+    private record Stored(List<LagLevel> levels, List<LagDecrease> decreases, int preparedEpoch) {}
 
     private final Context context;
     private Stored stored;
@@ -35,8 +37,12 @@ final class LagHistory {
         this.context = context;
         stored = Objects.requireNonNullElse(
                 context.files.read(
-                        FILE_NAME, buffer -> new Stored(Wire.readList(buffer, LagLevel::readFrom), buffer.readInt())),
-                new Stored(List.of(), 0));
+                        FILE_NAME,
+                        buffer -> new Stored(
+                                Wire.readList(buffer, LagLevel::readFrom),
+                                Wire.readList(buffer, LagDecrease::readFrom),
+                                buffer.readInt())),
+                new Stored(List.of(), List.of(), 0));
     }
 
     List<LagLevel> getLevels() {
@@ -59,14 +65,22 @@ final class LagHistory {
         if (lagMicros - getHighestLagMicros(levels) >= RESOLUTION_MICROS) {
             levels.add(new LagLevel(sinceMicros, lagMicros));
         }
-        writeFile(new Stored(List.copyOf(levels), stored.preparedEpoch()));
+        List<LagDecrease> decreases = new ArrayList<>(stored.decreases());
+        if (changeMicros < 0) {
+            decreases.removeIf(decrease -> decrease.lagMicros() >= lagMicros);
+            if (decreases.size() == MAX_LEVEL_COUNT) {
+                decreases.removeFirst();
+            }
+            decreases.add(new LagDecrease(clock.getClusterMicros(), lagMicros));
+        }
+        writeFile(new Stored(List.copyOf(levels), List.copyOf(decreases), stored.preparedEpoch()));
     }
 
     LagReply createReply(LagRequest request) {
         if (request.preparedEpoch() > stored.preparedEpoch()) {
-            writeFile(new Stored(getLevels(), request.preparedEpoch()));
+            writeFile(new Stored(getLevels(), stored.decreases(), request.preparedEpoch()));
         }
-        return new LagReply(request.requestId(), stored.preparedEpoch(), getLevels());
+        return new LagReply(request.requestId(), stored.preparedEpoch(), getLevels(), stored.decreases());
     }
 
     private static long getHighestLagMicros(List<LagLevel> levels) {
@@ -76,6 +90,7 @@ final class LagHistory {
     private void writeFile(Stored newStored) {
         context.files.write(FILE_NAME, buffer -> {
             Wire.writeList(buffer, newStored.levels(), LagLevel::writeTo);
+            Wire.writeList(buffer, newStored.decreases(), LagDecrease::writeTo);
             buffer.writeInt(newStored.preparedEpoch());
         });
         stored = newStored;

@@ -2,6 +2,7 @@ package io.rondo.membership.clock;
 
 import io.rondo.membership.message.ControlMessage.LagReply;
 import io.rondo.membership.message.ControlMessage.LagRequest;
+import io.rondo.membership.message.LagDecrease;
 import io.rondo.membership.message.LagLevel;
 import io.rondo.membership.runtime.Context;
 import java.util.List;
@@ -53,6 +54,18 @@ final class LagSurvey {
     List<LagLevel> getLevels() {
         return replies.values().stream()
                 .flatMap(reply -> reply.levels().stream())
+                .map(this::applyDecreases)
                 .toList();
+    }
+
+    /** A node that was down has missed the decreases that its peers have seen. */
+    private LagLevel applyDecreases(LagLevel level) {
+        long lagMicros = replies.values().stream()
+                .flatMap(reply -> reply.decreases().stream())
+                .filter(decrease ->
+                        decrease.clusterMicros() > level.sinceMicros() + LagHistory.MAX_DETECTION_DELAY_MICROS)
+                .mapToLong(LagDecrease::lagMicros)
+                .reduce(level.lagMicros(), Math::min);
+        return new LagLevel(level.sinceMicros(), lagMicros);
     }
 }

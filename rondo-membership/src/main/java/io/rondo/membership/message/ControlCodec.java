@@ -216,12 +216,16 @@ public final class ControlCodec {
                     buffer -> new LagRequest(buffer.readLong(), buffer.readInt())),
             new Format<>(
                     LagReply.class,
-                    (buffer, reply) -> Wire.writeList(
-                            buffer.writeLong(reply.requestId()).writeInt(reply.preparedEpoch()),
-                            reply.levels(),
-                            LagLevel::writeTo),
+                    (buffer, reply) -> {
+                        buffer.writeLong(reply.requestId()).writeInt(reply.preparedEpoch());
+                        Wire.writeList(buffer, reply.levels(), LagLevel::writeTo);
+                        Wire.writeList(buffer, reply.decreases(), LagDecrease::writeTo);
+                    },
                     buffer -> new LagReply(
-                            buffer.readLong(), buffer.readInt(), Wire.readList(buffer, LagLevel::readFrom))));
+                            buffer.readLong(),
+                            buffer.readInt(),
+                            Wire.readList(buffer, LagLevel::readFrom),
+                            Wire.readList(buffer, LagDecrease::readFrom))));
 
     private static final List<Class<?>> TYPES =
             FORMATS.stream().<Class<?>>map(Format::type).toList();

@@ -65,7 +65,8 @@ public sealed interface ControlMessage {
      */
     record LagRequest(long requestId, int preparedEpoch) implements ControlMessage {}
 
-    record LagReply(long requestId, int preparedEpoch, List<LagLevel> levels) implements ControlMessage {}
+    record LagReply(long requestId, int preparedEpoch, List<LagLevel> levels, List<LagDecrease> decreases)
+            implements ControlMessage {}
 
     /** Floods changes through the overlay, or repairs a status table whose digest differs. */
     record Announcement(List<Long> versions, List<NodeStatus> statuses) implements ControlMessage {}
