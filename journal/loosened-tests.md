@@ -53,3 +53,7 @@ These are the changes from `84bc89f7` to `65c5c06f`.
 | `LossRulesTest` checks one range. | Read | Justified: the others now continue empty. |
 | `StatementAllocationTest` allows 1,850, 3,900 and 7,200 bytes, not 1,550, 3,800 and 7,000. | The point `SELECT` took 1,539 to 1,628 bytes, depending on the JIT compiler, and failed 4 of 5 runs alone. | **Weaker**, and justified: the budgets now hold in the interpreter, which takes 1,730, 3,734 and 6,924. |
 | U47's test makes the roles unreachable after the schema is written, not before the statement. | Read | Justified: the earlier fault now refuses the `CREATE`. The assertion is the same. |
+| W79's expected failure became a test of a refusal. | Read | As strict on safety, for another contract. |
+| W76's expected failure for Java uses an unprepared statement. | Read | Its former case, a `PREPARE` within 1 s, is open and has no test. |
+| `simulate --clock-steps` lost its short steps after seed 731 failed. | | **Restored.** That seed shows an open part of K6. |
+| `ResponseCheckTest` accepts three statuses as sent, and `ClusterTimeChecker` compares times without their gaps. | Read | No weaker, but neither checks the new statuses or the agreement on gaps. |

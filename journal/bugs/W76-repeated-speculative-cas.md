@@ -42,6 +42,10 @@ or if only the winner's connection stalls (`abandonedConditionOfJavaGetsNoResult
 So can gocql for a batch: 49 of those 5,923 (`abandonedBatchOfGocqlGetsNoResultThatCouldOvertakeTheWinningOne`, expected to fail). Two goroutines that contend without speculation send the same frames, so an error would fail them.
 `UNPREPARED` makes gocql send an abandoned batch as a new one, with the effect above.
 
+A tester (a model) then showed that the first round's failure also reaches a copy for which gocql still waits, while the other copy takes the lock. With a lock that was released during the batch, 138 of 217 results
+were wrong, against 0 of 210 before; with a shorter delay, 57 of 240 against 30 of 239 (`copyOfAFailedBatchOfGocqlDoesNotApply`, expected to fail). The fix stays, since the earlier bug undid nearly every release, without any race.
+`WriteTimeout` in place of that failure was rejected on paper: it would fail contended batches without speculation, and leave the cases that existed before.
+
 ## Cost
 
 A CAS that fails after an equal one of the same client has won, on another connection and within a minute, can take one more check and round. With gocql it also takes a `PREPARE` and a resend. With Java it takes 20 ms more, and on an idle connection those two.

@@ -120,6 +120,7 @@ final class ValueOrder {
                     ProtocolConstants.DataType.VARINT,
                     ProtocolConstants.DataType.TIMESTAMP ->
                 Comparator.comparing(value -> new BigInteger(Bytes.getArray(value)));
+            case ProtocolConstants.DataType.BOOLEAN -> Comparator.comparing(value -> value.get(0) != 0);
             case ProtocolConstants.DataType.FLOAT -> Comparator.comparing(value -> toOrderedBits(value.getInt(0)));
             case ProtocolConstants.DataType.DOUBLE -> Comparator.comparing(value -> toOrderedBits(value.getLong(0)));
             case ProtocolConstants.DataType.DECIMAL ->

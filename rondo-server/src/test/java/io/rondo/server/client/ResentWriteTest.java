@@ -1176,6 +1176,24 @@ class ResentWriteTest {
     }
 
     @Test
+    void copyOfAFailedBatchOfGocqlDoesNotApply() throws Exception {
+        connectDriver(GOCQL);
+        String statement = SET_A + " IF v != 'a'";
+        assertThat(isApplied(healthy.call(createBatch(statement, 10)))).isTrue();
+        Runnable checkRequest = sendWithoutResult(stalled, createBatch(statement, 11));
+        applyWrite(SET_B, 12);
+        checkRequest.run();
+        assertThat(isApplied(stalled.receive().message)).isFalse();
+
+        if (healthy.call(createBatch(statement, 13)) instanceof Unprepared) {
+            healthy.call(createBatch(statement, 14));
+        }
+
+        List<String> values = readValues();
+        KnownBug.expectFailure("W76", () -> assertThat(values).containsExactly("b"));
+    }
+
+    @Test
     void abandonedBatchOfGocqlGetsNoResultThatCouldOvertakeTheWinningOne() throws IOException {
         connectDriver(GOCQL);
         String statement = SET_A + " IF v != 'a'";

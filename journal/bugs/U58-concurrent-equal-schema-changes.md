@@ -1,0 +1,7 @@
+# U58: the loser of equal, concurrent schema changes times out
+
+- **Found by** a tester (a model). It is a regression from the fix of [W84](W84-speculative-schema-change-fails.md).
+- **Symptom.** Four threads of one Java session sent the same `CREATE TABLE` or `DROP TABLE`, without `IF`. At a round trip of 60 ms, 10 of 12 losers got `DriverTimeoutException` instead of their error; at 20 ms, 2 of 24.
+- **Cause.** Their errors wait 1.5 s for the winner's schema refresh, and the driver waits 2 s.
+- **Open.** A loser sends the same frame as a speculative copy, whose error must wait. No fix was tried. That of W84 stays: here one error replaces another, and there an applied change was reported as failed.
+- **Test.** None, since it would be a timed one.
