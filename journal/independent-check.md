@@ -1,5 +1,19 @@
 # The independent check
 
+## The check of 0.6.0
+
+A model that wrote none of the code extended an earlier tester's recorders and checkers, which are not in this repository. Four nodes of 0.5.0 are upgraded under load and faults. Then follow 150 s of faults, drawn from kills, restarts,
+pauses, partitions, packet loss, slow disks and clock steps, beside ring changes. The clients are four stock drivers at their defaults and with speculation, `rondo-client`, both recipes, and a recorder without a driver.
+The checks cover linearizability, serializability, statuses, definite errors, pages, scans and expiry. Each run also plants 16 kinds of violation in its record, and all were detected.
+
+| Commit | Seeds | Requests | Result |
+|---|---|---|---|
+| `2a346094` | 11, 13, 15, 16, 19 | 857,000 | Three passed. The others showed [W2](bugs/W2-late-copy-of-a-write.md) with gocql's speculation, W5 and W16 of 0.5.0, and a bug of the recorder. |
+| `2a346094` | 12, 17 | | Not counted: too little progress on saturated CPUs, and a faulty injection. |
+| `a9101e30` | 42, 43 | 444,000 | No violation |
+
+The last runs avoid those known bugs. Until the upgrade ends, each write that a driver may resend has an ID, and none has unset values or an overflow. Responses to Java and gocql are never delayed on an open connection.
+
 ## The sixth check of 0.5.0
 
 A sixth model that wrote none of the code recorded and checked real clusters with its own programs, `scripts/promise-check`. No answer was wrong.
