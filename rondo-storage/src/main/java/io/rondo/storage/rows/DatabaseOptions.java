@@ -4,21 +4,16 @@ import io.rondo.protocol.row.Keys;
 import java.util.List;
 import java.util.Properties;
 import java.util.function.Consumer;
-import org.rocksdb.AbstractEventListener;
-import org.rocksdb.BackgroundErrorReason;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.ColumnFamilyOptions;
-import org.rocksdb.CompactionJobInfo;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
 import org.rocksdb.EnvOptions;
-import org.rocksdb.FileOperationInfo;
 import org.rocksdb.IndexShorteningMode;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.Options;
-import org.rocksdb.RocksDB;
 import org.rocksdb.SstFileWriter;
 import org.rocksdb.Status;
 import org.rocksdb.TablePropertiesCollectorFactory;
@@ -60,7 +55,7 @@ final class DatabaseOptions implements AutoCloseable {
     private final BloomFilter filter = new BloomFilter(BLOOM_BITS_PER_KEY);
     private final BloomFilter flushFilter = new BloomFilter(FLUSH_BLOOM_BITS_PER_KEY);
     private final CompactionPacer pacer;
-    private final AbstractEventListener listener;
+    private final DatabaseListener listener;
     private final Options options = createBaseOptions();
     private final Options flushOptions;
     private final Options databaseOptions;
@@ -73,51 +68,7 @@ final class DatabaseOptions implements AutoCloseable {
     DatabaseOptions(RowStoreOptions storeOptions, Consumer<Status> errorListener, Runnable compactionListener) {
         long flushBytes = (long) storeOptions.writeBufferBytes() * storeOptions.loopCount();
         pacer = new CompactionPacer(storeOptions.loopCount(), flushBytes, System.nanoTime());
-        listener =
-                new AbstractEventListener(
-                        AbstractEventListener.EnabledEventCallback.ON_BACKGROUND_ERROR,
-                        AbstractEventListener.EnabledEventCallback.ON_COMPACTION_COMPLETED,
-                        AbstractEventListener.EnabledEventCallback.SHOULD_BE_NOTIFIED_ON_FILE_IO,
-                        AbstractEventListener.EnabledEventCallback.ON_FILE_SYNC_FINISH,
-                        AbstractEventListener.EnabledEventCallback.ON_FILE_WRITE_FINISH) {
-                    @Override
-                    public boolean shouldBeNotifiedOnFileIO() {
-                        return true;
-                    }
-
-                    /** The files of the memtable are smaller than a slice, and must not wait for compactions. */
-                    @Override
-                    public void onFileWriteFinish(FileOperationInfo write) {
-                        reportManifestError(write);
-                        if (write.getPath().endsWith(".sst")
-                                && write.getOffset() + write.getLength() > CompactionPacer.SLICE_BYTES) {
-                            pacer.pauseAfterWrite(write.getLength());
-                        }
-                    }
-
-                    @Override
-                    public void onFileSyncFinish(FileOperationInfo sync) {
-                        reportManifestError(sync);
-                    }
-
-                    /** The Java binding lacks the reason of these background errors, and throws instead of passing them on. */
-                    private void reportManifestError(FileOperationInfo operation) {
-                        if (operation.getStatus().getCode() != Status.Code.Ok
-                                && operation.getPath().contains("MANIFEST")) {
-                            errorListener.accept(operation.getStatus());
-                        }
-                    }
-
-                    @Override
-                    public void onCompactionCompleted(RocksDB database, CompactionJobInfo compaction) {
-                        compactionListener.run();
-                    }
-
-                    @Override
-                    public void onBackgroundError(BackgroundErrorReason reason, Status status) {
-                        errorListener.accept(status);
-                    }
-                };
+        listener = new DatabaseListener(pacer, errorListener, compactionListener);
         options.setCreateIfMissing(true)
                 // Checksums are still verified, but a damaged file neither prevents opening nor stops all writes.
                 .setParanoidChecks(false)
