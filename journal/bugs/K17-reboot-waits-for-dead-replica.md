@@ -10,3 +10,7 @@ no replica set together, so every majority that counted its vote has another mem
 majority of the metadata replicas has confirmed its topology. This was shown by the unit test only.
 
 **Tests.** `RollbackCheckTest.nodeThatTakesOverARangeNeedsOnlyItsIntactReplicas`. Expected to fail: `rebootedNodeWithACurrentDiskStartsWhileOneReplicaIsDead`. **Cost.** None.
+
+**Waiting for each range separately** is not built. Withholding only the restart notice of an unproven range is not enough, by reasoning: a peer stores one notice for all ranges that it shares with
+an engine. The notice that A sends to C for a proven range would also disown A's lost votes on the range with the silent B, and B and C could later invalidate an acknowledged write.
+Notices must first name their ranges, and the engine must answer nothing on the others, promises and copies included. That changes recovery, and needs the model checker.
