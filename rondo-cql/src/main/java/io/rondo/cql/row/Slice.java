@@ -48,6 +48,9 @@ public record Slice(byte[] start, byte @Nullable [] end) {
 
     public static void writeClusteringValue(Column column, byte[] value, ByteWriter writer) {
         Limits.check("length of a clustering value", value.length, Limits.MAX_KEY_BYTES);
+        if (!column.hasCanonicalNan()) {
+            NanValues.checkSortKey(column.type(), value);
+        }
         OrderedEncoding.write(
                 column.type(),
                 column.hasCanonicalNan() ? NanValues.canonicalizeNan(column.type(), value) : value,

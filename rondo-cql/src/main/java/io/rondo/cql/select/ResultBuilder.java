@@ -11,6 +11,7 @@ import io.rondo.cql.row.RowView;
 import io.rondo.cql.row.Slice;
 import io.rondo.cql.schema.Column;
 import io.rondo.cql.term.Bindings;
+import io.rondo.cql.type.NanValues;
 import io.rondo.protocol.api.ReadResult;
 import io.rondo.protocol.ring.ClockGaps;
 import io.rondo.protocol.row.Keys;
@@ -235,7 +236,9 @@ final class ResultBuilder {
         byte[] sortKey = new byte[0];
         for (Column column : query.mergeKey()) {
             byte[] value = row.getValue(column);
-            sortKey = value == null ? sortKey : Slice.append(sortKey, column, value);
+            sortKey = value == null
+                    ? sortKey
+                    : Slice.append(sortKey, column, NanValues.canonicalizeNan(column.type(), value));
         }
         return sortKey;
     }

@@ -94,8 +94,12 @@ public sealed interface CollectionType extends DataType permits ListType, SetTyp
             return pack(elements);
         }
         int width = getSubtypes().size();
+        boolean mayContainNan = NanValues.mayContainNan(getElementType(0));
         TreeMap<byte[], List<byte[]>> entries = new TreeMap<>(Arrays::compareUnsigned);
         for (int index = 0; index < elements.size(); index += width) {
+            if (mayContainNan) {
+                NanValues.checkSortKey(getElementType(0), elements.get(index));
+            }
             entries.put(
                     OrderedEncoding.encode(getElementType(0), elements.get(index)),
                     elements.subList(index, index + width));

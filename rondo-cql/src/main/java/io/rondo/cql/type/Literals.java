@@ -187,7 +187,7 @@ public final class Literals {
         LocalDateTime local = parsed instanceof LocalDateTime dateTime
                 ? dateTime
                 : parseDate(parts.group(1)).atStartOfDay();
-        ZoneId zone = parts.group(3) == null ? ZoneOffset.UTC : ZoneId.of(parts.group(3), ZoneId.SHORT_IDS);
+        ZoneId zone = parts.group(3) == null ? ZoneOffset.UTC : TimeZones.parseZone(parts.group(3));
         int millis = parts.group(2) == null ? 0 : Integer.parseInt((parts.group(2) + "00").substring(0, 3));
         return local.atZone(zone).toInstant().toEpochMilli() + millis;
     }

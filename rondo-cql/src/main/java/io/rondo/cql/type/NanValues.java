@@ -1,5 +1,8 @@
 package io.rondo.cql.type;
 
+import static io.rondo.cql.CqlException.invalid;
+
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -10,6 +13,18 @@ public final class NanValues {
     /** Replaces every NaN in {@code value}, at any depth, with the one that sorts last. */
     public static byte[] canonicalizeNan(DataType type, byte[] value) {
         return mayContainNan(type) ? replaceNan(type, value) : value;
+    }
+
+    /**
+     * Refuses a {@code key} with any NaN but the canonical one, because stored keys are ordered by their bits. Replacing it instead
+     * would address another key than the one that an earlier release stored for the same input.
+     */
+    public static void checkSortKey(DataType type, byte[] key) {
+        if (!Arrays.equals(canonicalizeNan(type, key), key)) {
+            throw invalid(("A set element, map key or clustering value of type %s contains a NaN with a sign bit or"
+                            + " a payload; use the constant NaN")
+                    .formatted(type));
+        }
     }
 
     public static boolean mayContainNan(DataType type) {

@@ -14,6 +14,7 @@ import io.rondo.cql.type.CollectionType;
 import io.rondo.cql.type.DataType;
 import io.rondo.cql.type.Elements;
 import io.rondo.cql.type.ListType;
+import io.rondo.cql.type.NanValues;
 import io.rondo.cql.type.NativeType;
 import io.rondo.cql.type.SetType;
 import io.rondo.cql.type.UserType;
@@ -78,6 +79,7 @@ record ColumnPath(Column column, @Nullable Term key, String name, DataType type)
         if (column.type() instanceof ListType && Values.toLong(value) < 0) {
             throw invalid("Invalid negative list index " + Values.toLong(value) + " for " + column.name());
         }
+        NanValues.checkSortKey(Elements.getKeyType(column.type()), value);
         return value;
     }
 

@@ -5,8 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.datastax.oss.protocol.internal.ProtocolConstants.ErrorCode;
 import io.rondo.cql.schema.SchemaCodec;
 import io.rondo.cql.testing.TestSession;
-import io.rondo.testing.KnownBug;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -37,14 +35,19 @@ class EdgeCaseAnswersTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"ART, -0300", "EST, -0400", "NST, -0230", "SST, -1100"})
-    void readsZoneAbbreviation(String abbreviation, String offset) {
+    @CsvSource({"PST, -0700", "JST, +0900", "CET, +0200", "America/New_York, -0400"})
+    void readsZoneName(String zoneName, String offset) {
         session.run("INSERT INTO t (k, c) VALUES (1, 1)");
         String select = "SELECT (timestamp) '2020-07-01 00:00:00 %s' FROM t";
-        KnownBug.expectFailure(
-                "W26",
-                () -> assertThat(session.run(select.formatted(abbreviation)))
-                        .isEqualTo(session.run(select.formatted(offset))));
+
+        assertThat(session.run(select.formatted(zoneName))).isEqualTo(session.run(select.formatted(offset)));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"ART", "EST", "IST", "NST", "SST"})
+    void refusesAmbiguousZoneAbbreviation(String abbreviation) {
+        session.assertInvalid(
+                "SELECT (timestamp) '2020-07-01 00:00:00 %s' FROM t".formatted(abbreviation), "is ambiguous");
     }
 
     @ParameterizedTest
@@ -134,25 +137,25 @@ class EdgeCaseAnswersTest {
     }
 
     @Test
-    void nanWithSignBitIsTheGreatestKeyOfATableFromAnEarlierRelease() {
-        session.setSupportsRelease06(false);
-        session.define("CREATE TABLE scores (k int, score double, PRIMARY KEY (k, score))");
-        session.run("INSERT INTO scores (k, score) VALUES (1, " + NEGATIVE_NAN + ")");
-        session.setSupportsRelease06(true);
+    void refusesNanWithSignBitInAClusteringKeyThatStoresItsBits() {
+        session.define("CREATE TYPE item (id int)");
+        session.define("CREATE TABLE scores (k int, item frozen<item>, PRIMARY KEY (k, item))");
+        session.define("ALTER TYPE item ADD weight double");
+        String insert = "INSERT INTO scores (k, item) VALUES (1, {id: 1, weight: %s})";
+        session.run(insert.formatted("NaN"));
 
-        assertThat(session.run("SELECT k FROM scores WHERE k = 1 AND score = " + NEGATIVE_NAN))
-                .hasSize(1);
-        List<String> rows = session.run("SELECT k FROM scores WHERE k = 1 AND score < 0");
-        KnownBug.expectFailure("W26", () -> assertThat(rows).isEmpty());
+        session.assertInvalid(insert.formatted(NEGATIVE_NAN), "use the constant NaN");
+        assertThat(session.run("SELECT k FROM scores")).hasSize(1);
     }
 
-    @Test
-    void setHasOneNan() {
-        session.define("ALTER TABLE t ADD scores set<double>");
-        session.run("INSERT INTO t (k, c, scores) VALUES (1, 1, {NaN, " + NEGATIVE_NAN + "})");
+    @ParameterizedTest
+    @ValueSource(strings = {"scores = {NaN, %s}", "scores = scores - {%s}", "ranks = {%s: 1}", "ranks[%s] = 1"})
+    void refusesNanWithSignBitAsElementKey(String assignment) {
+        session.define("ALTER TABLE t ADD (scores set<double>, ranks map<double, int>)");
+        String update = "UPDATE t SET " + assignment + " WHERE k = 1 AND c = 1";
 
-        List<String> counts = session.run("SELECT collection_count(scores) FROM t");
-        KnownBug.expectFailure("W26", () -> assertThat(counts).containsExactly("1"));
+        session.assertInvalid(update.formatted(NEGATIVE_NAN), "use the constant NaN");
+        assertThat(session.run(update.formatted("NaN"))).isEmpty();
     }
 
     @Test
