@@ -27,4 +27,14 @@ final class Callbacks {
     static <T, R> Callback<T> map(Callback<R> next, Function<T, R> function) {
         return then(next, result -> next.onSuccess(function.apply(result)));
     }
+
+    static <T> Callback<T> ignore() {
+        return new Callback<>() {
+            @Override
+            public void onSuccess(T result) {}
+
+            @Override
+            public void onFailure(Failure failure) {}
+        };
+    }
 }

@@ -10,6 +10,7 @@ import io.rondo.protocol.api.Database;
 import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.api.ReadResult;
 import io.rondo.protocol.api.SizeQuery;
+import io.rondo.protocol.api.SnapshotQuery;
 import io.rondo.protocol.api.Workspace;
 import io.rondo.protocol.host.Clock;
 import io.rondo.protocol.ring.ClockGaps;
@@ -42,6 +43,7 @@ public final class CheckedDatabase implements Database, Clock {
     private final NavigableMap<byte[], byte[]> rows = new TreeMap<>(Keys.ORDER);
     private final Map<Long, Long> committedMicrosByToken = new HashMap<>();
     private final List<Command> commands = new ArrayList<>();
+    private final Map<Long, NavigableMap<byte[], byte[]>> snapshots = new HashMap<>();
     private long nowMicros = Instant.parse("2027-01-01T00:00:00Z").toEpochMilli() * 1000;
     private long calendarOffsetMicros;
     private long timestampLeadMicros;
@@ -234,6 +236,11 @@ public final class CheckedDatabase implements Database, Clock {
             callback.onFailure(Failure.TIMEOUT);
             return;
         }
+        SnapshotQuery snapshotQuery = SnapshotQuery.tryDecode(spans);
+        if (snapshotQuery != null) {
+            callback.onSuccess(runSnapshotQuery(snapshotQuery));
+            return;
+        }
         long firstToken = spans.getFirst().getFirstToken();
         boolean isOneToken = spans.stream()
                 .allMatch(span -> span.getFirstToken() == firstToken && span.getLastToken() == firstToken);
@@ -257,6 +264,34 @@ public final class CheckedDatabase implements Database, Clock {
             fetchedBytes += result.pages().stream().mapToLong(Page::byteCount).sum();
         }
         callback.onSuccess(result);
+    }
+
+    public int countOpenSnapshots() {
+        return snapshots.size();
+    }
+
+    private ReadResult runSnapshotQuery(SnapshotQuery query) {
+        List<Page> pages = new ArrayList<>();
+        switch (query.kind()) {
+            case OPEN -> {
+                Span interval = query.spans().getFirst();
+                long micros = nowMicros + timestampLeadMicros;
+                committedMicrosByToken.put(interval.getFirstToken(), micros);
+                snapshots.put((long) readCount, new TreeMap<>(interval.selectFrom(rows)));
+                return SnapshotQuery.encodeOpenResult(interval.getFirstToken(), 1, readCount, micros);
+            }
+            case READ -> {
+                int remainingBytes = query.maxBytes();
+                for (int index = 0; index < query.spans().size() && remainingBytes > 0; index++) {
+                    Span span = query.spans().get(index);
+                    pages.add(new Span(span.start(), span.end(), span.isReversed(), span.rowLimit(), remainingBytes)
+                            .readFrom(snapshots.get(query.getSnapshotId())));
+                    remainingBytes -= (int) pages.getLast().byteCount();
+                }
+            }
+            case CLOSE -> assertThat(snapshots.remove(query.getSnapshotId())).isNotNull();
+        }
+        return new ReadResult(pages, 0, 0);
     }
 
     private final class CheckedWorkspace implements Workspace {

@@ -66,6 +66,12 @@ public interface RowStore {
         return false;
     }
 
+    /**
+     * Takes a snapshot of {@code interval}, which lies in one token, at the instant of the callback. The callback gets null if a key is
+     * damaged, or if the store cannot take a snapshot now.
+     */
+    void openSnapshot(Span interval, Consumer<@Nullable RowSnapshot> callback);
+
     RowFile createFile();
 
     /**

@@ -5,6 +5,7 @@ import io.rondo.protocol.api.Callback;
 import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.api.ReadResult;
 import io.rondo.protocol.api.SizeQuery;
+import io.rondo.protocol.api.SnapshotQuery;
 import io.rondo.protocol.host.Event;
 import io.rondo.protocol.message.DelegatedRead;
 import io.rondo.protocol.message.Message;
@@ -154,6 +155,10 @@ final class LocalRead extends Read {
 
     /** After a barrier, the result is of {@code barrierMicros}. Otherwise the cells that expired during the wait would need another. */
     private void readResult(long barrierMicros) {
+        if (SnapshotQuery.tryDecode(spans) != null) {
+            openSnapshot(barrierMicros);
+            return;
+        }
         boolean isScan = probe.firstToken() != probe.lastToken();
         Timestamp frontier = isScan ? null : reader.state.getFrontier(replica, probe.firstToken());
         long committedMicros = frontier == null
@@ -170,6 +175,30 @@ final class LocalRead extends Read {
             long currentMicros = barrierMicros == NO_BARRIER ? reader.state.getCurrentMicros(replica) : barrierMicros;
             long upperMicros = Math.max(Math.max(observedMicros, appliedMicros), currentMicros);
             succeed(new ReadResult(pages, committedMicros, upperMicros, frontier), Event.READ_LOCAL);
+        });
+    }
+
+    private void openSnapshot(long barrierMicros) {
+        int copyCount = replica.getCopyCount();
+        reader.state.openSnapshot(spans.getFirst(), snapshot -> {
+            if (isFinished
+                    || !replica.equals(reader.findServingReplica(spans))
+                    || replica.getCopyCount() != copyCount) {
+                if (snapshot != null) {
+                    snapshot.close();
+                }
+                restart();
+            } else if (snapshot == null) {
+                reader.scheduler.schedule(reader.settings.minRetryMicros(), () -> openSnapshot(barrierMicros));
+            } else {
+                long token = probe.firstToken();
+                long committedMicros =
+                        Math.max(reader.state.getFrontier(replica, token).micros(), barrierMicros);
+                long snapshotId = reader.snapshots.addSnapshot(snapshot);
+                succeed(
+                        SnapshotQuery.encodeOpenResult(token, reader.self.getNodeId(), snapshotId, committedMicros),
+                        Event.READ_LOCAL);
+            }
         });
     }
 

@@ -6,6 +6,7 @@ import io.rondo.protocol.api.BoundedQuery;
 import io.rondo.protocol.api.Callback;
 import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.api.ReadResult;
+import io.rondo.protocol.api.SnapshotQuery;
 import io.rondo.protocol.host.Cancellation;
 import io.rondo.protocol.host.Event;
 import io.rondo.protocol.message.Message;
@@ -17,7 +18,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One attempt of a read: its admission, its deadline, and the choice of the replicas to ask. */
-abstract sealed class Read implements Cancellation, Waiter permits LocalRead, RemoteRead {
+abstract sealed class Read implements Cancellation, Waiter permits LocalRead, RemoteRead, RemoteSnapshotRead {
     final Reader reader;
     final long id;
     final List<Span> spans;
@@ -131,9 +132,13 @@ abstract sealed class Read implements Cancellation, Waiter permits LocalRead, Re
         }
     }
 
+    void onRefusal() {
+        hedgeRequest();
+    }
+
     boolean settlesExpiry() {
         BoundedQuery query = BoundedQuery.tryDecode(spans);
-        return query != null && query.settlesExpiry();
+        return query != null ? query.settlesExpiry() : SnapshotQuery.tryDecode(spans) != null;
     }
 
     void askNearestReplica() {

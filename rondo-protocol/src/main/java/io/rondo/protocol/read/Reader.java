@@ -8,6 +8,7 @@ import io.rondo.protocol.admission.Capacity;
 import io.rondo.protocol.api.Callback;
 import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.api.ReadResult;
+import io.rondo.protocol.api.SnapshotQuery;
 import io.rondo.protocol.host.Event;
 import io.rondo.protocol.host.Observer;
 import io.rondo.protocol.message.DelegatedRead;
@@ -69,6 +70,7 @@ public final class Reader {
     final DiskSpaceGuard diskSpaceGuard;
     final ObjLongConsumer<RangeState> barrierRequester;
     final AdmissionController admission;
+    final OpenSnapshots snapshots;
     private final Long2ObjectMap<Read> reads = new Long2ObjectOpenHashMap<>();
     private final Set<ForwardedReadId> pendingForwardedReads = new HashSet<>();
 
@@ -109,6 +111,7 @@ public final class Reader {
         this.diskSpaceGuard = diskSpaceGuard;
         this.barrierRequester = barrierRequester;
         this.admission = admission;
+        this.snapshots = new OpenSnapshots(self, scheduler, settings.requestTimeoutMicros());
     }
 
     public void read(List<Span> spans, Callback<ReadResult> callback) {
@@ -165,8 +168,7 @@ public final class Reader {
         } else if (admission.tryAccept(reads.size(), callback)) {
             LocalRead read = new LocalRead(this, replica, spans, false, callback, scheduler.getNowMicros());
             read.addReply(sender.nodeId(), request.senderReply());
-            reads.put(read.id, read);
-            read.resume();
+            addRead(read);
         }
     }
 
@@ -221,7 +223,7 @@ public final class Reader {
         outbox.requestEpoch(sender.nodeId(), refusal.topologyEpoch());
         Read read = reads.get(refusal.readId());
         if (read != null) {
-            read.hedgeRequest();
+            read.onRefusal();
         }
     }
 
@@ -234,14 +236,28 @@ public final class Reader {
         if (!admission.tryAccept(reads.size(), callback)) {
             return;
         }
+        SnapshotQuery query = SnapshotQuery.tryDecode(spans);
+        if (query != null && query.kind() != SnapshotQuery.Kind.OPEN) {
+            if (query.getNodeId() == self.getNodeId()
+                    && self.ownsRange(ring.getRange(spans.getFirst().getFirstToken()))) {
+                snapshots.runQuery(query, callback);
+            } else {
+                addRead(new RemoteSnapshotRead(this, query.getNodeId(), spans, callback, startMicros));
+            }
+            return;
+        }
         RangeState replica = findServingReplica(spans);
         if (replica == null && !mayForward) {
             callback.onFailure(Failure.UNAVAILABLE);
             return;
         }
-        Read read = replica != null
-                ? new LocalRead(this, replica, spans, mayForward, callback, startMicros)
-                : new RemoteRead(this, spans, callback, startMicros);
+        addRead(
+                replica != null
+                        ? new LocalRead(this, replica, spans, mayForward, callback, startMicros)
+                        : new RemoteRead(this, spans, callback, startMicros));
+    }
+
+    private void addRead(Read read) {
         reads.put(read.id, read);
         read.resume();
     }

@@ -64,6 +64,19 @@ public record Span(byte[] start, byte @Nullable [] end, boolean isReversed, int 
         return Keys.getToken(end == null ? start : end);
     }
 
+    /** The part of this span that follows its {@code page}, with the same limits, or null if there is none. */
+    public @Nullable Span findRemainder(Page page) {
+        if (end == null || !page.isTruncated()) {
+            return null;
+        }
+        byte[] lastKey = page.rows().getLast().key();
+        byte[] nextStart = isReversed ? start : Keys.getSuccessor(lastKey);
+        byte[] nextEnd = isReversed ? lastKey : end;
+        return Keys.ORDER.compare(nextStart, nextEnd) < 0
+                ? new Span(nextStart, nextEnd, isReversed, rowLimit, byteLimit, group)
+                : null;
+    }
+
     public boolean hasLimit() {
         return rowLimit != UNLIMITED || byteLimit != UNLIMITED;
     }

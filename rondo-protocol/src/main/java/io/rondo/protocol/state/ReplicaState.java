@@ -7,6 +7,7 @@ import io.rondo.protocol.host.Cancellation;
 import io.rondo.protocol.host.Clock;
 import io.rondo.protocol.host.Journal;
 import io.rondo.protocol.host.Observer;
+import io.rondo.protocol.host.RowSnapshot;
 import io.rondo.protocol.host.RowStore;
 import io.rondo.protocol.message.AppliedOutcomes;
 import io.rondo.protocol.message.Commit;
@@ -250,6 +251,11 @@ public final class ReplicaState {
     /** The keys whose rows this node has lost. */
     public KeyIntervals getDamage() {
         return rowStore.getDamage();
+    }
+
+    /** See {@link RowStore#openSnapshot}. The caller checks that its range was current throughout. */
+    public void openSnapshot(Span interval, Consumer<@Nullable RowSnapshot> callback) {
+        rowStore.openSnapshot(interval, callback);
     }
 
     /** See {@link RowStore#shouldDelegateRead}. */

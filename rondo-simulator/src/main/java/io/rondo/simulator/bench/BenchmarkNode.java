@@ -11,11 +11,14 @@ import io.rondo.protocol.bytes.ByteWriter;
 import io.rondo.protocol.host.Clock;
 import io.rondo.protocol.host.Host;
 import io.rondo.protocol.host.Journal;
+import io.rondo.protocol.host.Journal.Attachment;
+import io.rondo.protocol.host.Journal.RecordWriter;
 import io.rondo.protocol.host.LargeInputLocks;
 import io.rondo.protocol.host.LargeRowTokens;
 import io.rondo.protocol.host.Network;
 import io.rondo.protocol.host.Observer;
 import io.rondo.protocol.host.RowFile;
+import io.rondo.protocol.host.RowSnapshot;
 import io.rondo.protocol.host.RowStore;
 import io.rondo.protocol.host.StreamingBudget;
 import io.rondo.protocol.message.Message;
@@ -231,6 +234,11 @@ final class BenchmarkNode implements Network, Journal, RowStore {
     @Override
     public void flush(long writePosition, long journalPosition, Runnable onFlushed) {
         throw new UnsupportedOperationException("a run without faults must not copy a range");
+    }
+
+    @Override
+    public void openSnapshot(Span interval, Consumer<@Nullable RowSnapshot> callback) {
+        throw new UnsupportedOperationException("the benchmark reads single rows");
     }
 
     @Override

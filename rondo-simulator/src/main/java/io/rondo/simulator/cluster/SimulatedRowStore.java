@@ -2,6 +2,7 @@ package io.rondo.simulator.cluster;
 
 import io.rondo.protocol.api.DiskPressure;
 import io.rondo.protocol.host.RowFile;
+import io.rondo.protocol.host.RowSnapshot;
 import io.rondo.protocol.host.RowStore;
 import io.rondo.protocol.row.KeyIntervals;
 import io.rondo.protocol.row.Page;
@@ -10,6 +11,8 @@ import io.rondo.protocol.row.Write;
 import io.rondo.simulator.core.Environment;
 import io.rondo.simulator.disk.RowTable;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -77,6 +80,24 @@ final class SimulatedRowStore implements RowStore {
     public void flush(long writePosition, long journalPosition, Runnable onFlushed) {
         table.write(journalPosition, List.of());
         runLater(() -> awaitFlush(writePosition, onFlushed));
+    }
+
+    @Override
+    public void openSnapshot(Span interval, Consumer<@Nullable RowSnapshot> callback) {
+        runLater(() -> callback.accept(table.isDamaged(interval) ? null : copyRows(interval)));
+    }
+
+    private RowSnapshot copyRows(Span interval) {
+        NavigableMap<byte[], byte[]> rows = new TreeMap<>(interval.selectFrom(table.getRows()));
+        return new RowSnapshot() {
+            @Override
+            public void read(Span span, Consumer<@Nullable Page> callback) {
+                runLater(() -> callback.accept(span.readFrom(rows)));
+            }
+
+            @Override
+            public void close() {}
+        };
     }
 
     @Override

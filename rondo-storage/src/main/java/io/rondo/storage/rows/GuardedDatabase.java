@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.rondo.protocol.row.KeyIntervals;
 import io.rondo.protocol.row.Keys;
+import io.rondo.protocol.row.Page;
 import io.rondo.protocol.row.Row;
 import io.rondo.protocol.row.Span;
 import io.rondo.protocol.row.Write;
@@ -12,6 +13,8 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
@@ -63,6 +66,9 @@ final class GuardedDatabase implements AutoCloseable {
 
     /** The generation and damage of {@link #metadata}, without the keys that loops have deleted since. */
     private final AtomicReference<StoreMetadata> losses = new AtomicReference<>(StoreMetadata.createEmpty(0));
+
+    /** The cursors that outlive an operation. They must be closed before the database. */
+    private final Set<DatabaseCursor> pinnedCursors = ConcurrentHashMap.newKeySet();
 
     private volatile @Nullable RocksDB database;
     private volatile StoreMetadata metadata;
@@ -278,6 +284,40 @@ final class GuardedDatabase implements AutoCloseable {
             if (removalCount.get() == earlierRemovalCount) {
                 throw translateException(failure);
             }
+        }
+    }
+
+    /** Returns a cursor that keeps the current rows of {@code interval}, and their files, until {@link #unpinCursor}. */
+    DatabaseCursor pinCursor(Span interval) throws IOException {
+        return execute(openDatabase -> {
+            DatabaseCursor cursor = new DatabaseCursor(openDatabase, interval.start(), SpanRead.getEnd(interval), 0);
+            pinnedCursors.add(cursor);
+            return cursor;
+        });
+    }
+
+    /** Null if {@code cursor} is closed or has met damage. That is not removed here, because its file may have left the database. */
+    @Nullable
+    Page tryReadPinned(DatabaseCursor cursor, Span span) {
+        lock.readLock().lock();
+        try {
+            return pinnedCursors.contains(cursor) ? cursor.readPage(span) : null;
+        } catch (RocksDBException e) {
+            LOGGER.warn("A snapshot of token {} cannot be read", span.getFirstToken(), e);
+            return null;
+        } finally {
+            lock.readLock().unlock();
+        }
+    }
+
+    void unpinCursor(DatabaseCursor cursor) {
+        lock.readLock().lock();
+        try {
+            if (pinnedCursors.remove(cursor)) {
+                cursor.close();
+            }
+        } finally {
+            lock.readLock().unlock();
         }
     }
 
@@ -534,6 +574,8 @@ final class GuardedDatabase implements AutoCloseable {
     private void closeDatabase() {
         if (database != null) {
             tables.clear();
+            pinnedCursors.forEach(DatabaseCursor::close);
+            pinnedCursors.clear();
             getDatabase().close();
             database = null;
         }

@@ -3,6 +3,7 @@ package io.rondo.storage.rows;
 import io.rondo.protocol.api.DiskPressure;
 import io.rondo.protocol.host.Cancellation;
 import io.rondo.protocol.host.RowFile;
+import io.rondo.protocol.host.RowSnapshot;
 import io.rondo.protocol.host.RowStore;
 import io.rondo.protocol.row.KeyIntervals;
 import io.rondo.protocol.row.Keys;
@@ -41,6 +42,7 @@ public final class LoopRowStore implements RowStore {
     private final RowCache cache;
     private final DirectReader directReader;
     private final RowReader reader;
+    private final RowSnapshots snapshots;
     private final GroupIndex groupIndex;
 
     /** At most one for each copy in progress, in the order of their sequences. */
@@ -76,6 +78,7 @@ public final class LoopRowStore implements RowStore {
         directReader = new DirectReader(
                 DirectIo.isSupported(options.directory()), task -> host.executeOnLoop(loopIndex, task));
         reader = new RowReader(database, host, loopIndex, buffers, cache, directReader);
+        snapshots = new RowSnapshots(database, host, loopIndex, buffers, 2 * fullBytes);
         byte[] indexPrefix = StoreMetadata.createIndexPrefix(loopIndex);
         groupIndex = new GroupIndex(indexPrefix, reader::read, task -> host.executeOnLoop(loopIndex, task));
         if (!database.wasEmpty()) {
@@ -223,6 +226,11 @@ public final class LoopRowStore implements RowStore {
         } else {
             read(spans, maxBytes, callback);
         }
+    }
+
+    @Override
+    public void openSnapshot(Span interval, Consumer<@Nullable RowSnapshot> callback) {
+        snapshots.openSnapshot(interval, callback);
     }
 
     @Override

@@ -10,16 +10,12 @@ import io.rondo.storage.table.TableLookup;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.IngestExternalFileOptions;
-import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
-import org.rocksdb.RocksIterator;
-import org.rocksdb.Slice;
 import org.rocksdb.SstFileWriter;
 import org.rocksdb.Status;
 
@@ -96,6 +92,10 @@ final class RowDatabase implements AutoCloseable {
         return getMetadata().watermarks().get(loopIndex);
     }
 
+    GuardedDatabase getGuardedDatabase() {
+        return guarded;
+    }
+
     TableCatalog getTables() {
         return guarded.getTables();
     }
@@ -133,7 +133,7 @@ final class RowDatabase implements AutoCloseable {
     /** Reads through RocksDB, which also finds damage. */
     private Page scanPage(Span span) throws IOException {
         return guarded.execute(database -> {
-            try (Cursor cursor = new Cursor(database, span.start(), SpanRead.getEnd(span), 0)) {
+            try (DatabaseCursor cursor = new DatabaseCursor(database, span.start(), SpanRead.getEnd(span), 0)) {
                 return cursor.readPage(span);
             }
         });
@@ -149,7 +149,7 @@ final class RowDatabase implements AutoCloseable {
                     : page.rows().stream().map(Row::key).toList();
         }
         return guarded.<@Nullable List<byte[]>>execute(database -> {
-            try (Cursor cursor = new Cursor(database, start, end, maxKeys)) {
+            try (DatabaseCursor cursor = new DatabaseCursor(database, start, end, maxKeys)) {
                 return cursor.listKeys(maxKeys);
             } catch (RocksDBException e) {
                 if (GuardedDatabase.hasCode(e, Status.Code.Incomplete)) {
@@ -268,73 +268,5 @@ final class RowDatabase implements AutoCloseable {
     @Override
     public void close() {
         guarded.close();
-    }
-
-    /** An iterator over one interval, with the native objects that must outlive it. */
-    private static final class Cursor implements AutoCloseable {
-        private final byte[] start;
-        private final byte[] end;
-        private final Slice lowerBound;
-        private final Slice upperBound;
-        private final ReadOptions cursorOptions;
-        private final RocksIterator iterator;
-
-        /** A {@code maxSkippedKeys} of 0 means no limit. */
-        Cursor(RocksDB database, byte[] start, byte[] end, int maxSkippedKeys) {
-            this.start = start;
-            this.end = end;
-            lowerBound = new Slice(start);
-            upperBound = new Slice(end);
-            // With total order, RocksDB loads no filter into its small cache.
-            cursorOptions = new ReadOptions()
-                    .setIterateLowerBound(lowerBound)
-                    .setIterateUpperBound(upperBound)
-                    .setTotalOrderSeek(true)
-                    .setMaxSkippableInternalKeys(maxSkippedKeys);
-            iterator = database.newIterator(cursorOptions);
-        }
-
-        Page readPage(Span span) throws RocksDBException {
-            PageBuilder page = new PageBuilder(span);
-            if (span.isReversed()) {
-                // The upper bound excludes a row at end itself.
-                iterator.seekForPrev(end);
-            } else {
-                iterator.seek(start);
-            }
-            while (iterator.isValid()) {
-                page.add(new Row(iterator.key(), iterator.value()));
-                if (page.isFull()) {
-                    break;
-                } else if (span.isReversed()) {
-                    iterator.prev();
-                } else {
-                    iterator.next();
-                }
-            }
-            iterator.status();
-            return page.build();
-        }
-
-        @Nullable
-        List<byte[]> listKeys(int maxKeys) throws RocksDBException {
-            List<byte[]> keys = new ArrayList<>();
-            for (iterator.seek(start); iterator.isValid(); iterator.next()) {
-                if (keys.size() == maxKeys) {
-                    return null;
-                }
-                keys.add(iterator.key());
-            }
-            iterator.status();
-            return keys;
-        }
-
-        @Override
-        public void close() {
-            iterator.close();
-            cursorOptions.close();
-            upperBound.close();
-            lowerBound.close();
-        }
     }
 }

@@ -1,0 +1,168 @@
+package io.rondo.storage.rows;
+
+import io.rondo.protocol.host.RowSnapshot;
+import io.rondo.protocol.row.Keys;
+import io.rondo.protocol.row.Page;
+import io.rondo.protocol.row.Row;
+import io.rondo.protocol.row.Span;
+import io.rondo.protocol.row.Write;
+import java.io.IOException;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes the {@link RowSnapshot}s of one event loop. A snapshot is an iterator of the database, which keeps its files, and a copy of the
+ * buffered writes to its interval. Writers do nothing for it.
+ */
+final class RowSnapshots {
+    private static final int MAX_OPEN_COUNT = 8;
+    private static final int INITIAL_COPY_BYTES = 64 << 10;
+
+    /** A read can pause after so many bytes. */
+    private static final int BASE_PAGE_BYTES = 64 << 10;
+
+    private final RowDatabase database;
+    private final RowStoreHost host;
+    private final int loopIndex;
+    private final WriteBuffers buffers;
+    private final long maxCopiedBytes;
+    private int openCount;
+    private long copiedBytes;
+
+    /** @param maxCopiedBytes the size of the copied writes above which no further snapshot opens */
+    RowSnapshots(RowDatabase database, RowStoreHost host, int loopIndex, WriteBuffers buffers, long maxCopiedBytes) {
+        this.database = database;
+        this.host = host;
+        this.loopIndex = loopIndex;
+        this.buffers = buffers;
+        this.maxCopiedBytes = maxCopiedBytes;
+    }
+
+    void openSnapshot(Span interval, Consumer<@Nullable RowSnapshot> callback) {
+        if (!canOpen(interval)) {
+            callback.accept(null);
+            return;
+        }
+        long flushCount = buffers.getFlushCount();
+        host.executeLookup(() -> {
+            try {
+                DatabaseCursor cursor = database.getGuardedDatabase().pinCursor(interval);
+                host.executeOnLoop(loopIndex, () -> callback.accept(tryCreateSnapshot(interval, cursor, flushCount)));
+            } catch (IOException e) {
+                host.onFailure(e);
+            }
+        });
+    }
+
+    private boolean canOpen(Span interval) {
+        return openCount < MAX_OPEN_COUNT
+                && copiedBytes <= maxCopiedBytes
+                && !database.getDamage().intersects(interval);
+    }
+
+    /** After a flush, the buffers may have dropped writes that {@code cursor} lacks. */
+    private @Nullable Snapshot tryCreateSnapshot(Span interval, DatabaseCursor cursor, long earlierFlushCount) {
+        if (buffers.getFlushCount() != earlierFlushCount || !canOpen(interval)) {
+            host.executeScan(() -> database.getGuardedDatabase().unpinCursor(cursor));
+            return null;
+        }
+        WriteBuffer copy = new WriteBuffer(INITIAL_COPY_BYTES, host::executeLookup);
+        for (WriteBuffer buffer : buffers.listBuffersSince(earlierFlushCount)) {
+            copyWrites(buffer, interval.start(), SpanRead.getEnd(interval), copy);
+        }
+        openCount++;
+        copiedBytes += copy.getSizeBytes();
+        return new Snapshot(cursor, copy);
+    }
+
+    private static void copyWrites(WriteBuffer source, byte[] start, byte[] end, WriteBuffer target) {
+        for (Write.DeleteInterval deletion : source.getDeletedIntervals().getAll()) {
+            if (Keys.ORDER.compare(deletion.key(), end) < 0 && Keys.ORDER.compare(start, deletion.end()) < 0) {
+                target.apply(deletion);
+            }
+        }
+        EntryCursor cursor = source.createCursor(start, end, false);
+        EntryArena entries = cursor.getArena();
+        while (cursor.advance()) {
+            int entry = cursor.getEntry();
+            byte[] key = entries.getKey(entry);
+            target.apply(
+                    entries.isDeleted(entry) ? new Write.Delete(key) : new Write.Put(key, entries.getValue(entry)));
+        }
+    }
+
+    private final class Snapshot implements RowSnapshot {
+        private final DatabaseCursor cursor;
+        private final WriteBuffer writes;
+
+        /** The unread part of the span of {@link #readPage} in the database, or null. */
+        private @Nullable Span baseSpan;
+
+        private Iterator<Row> baseRows = Collections.emptyIterator();
+        private boolean isLost;
+
+        Snapshot(DatabaseCursor cursor, WriteBuffer writes) {
+            this.cursor = cursor;
+            this.writes = writes;
+        }
+
+        @Override
+        public void read(Span span, Consumer<@Nullable Page> callback) {
+            host.executeLargeRead(() -> {
+                try {
+                    Page page = readPage(span);
+                    if (page == null) {
+                        // This finds and removes damage, so that the next snapshot does not meet it.
+                        database.readPage(span);
+                    }
+                    host.executeOnLoop(loopIndex, () -> callback.accept(page));
+                } catch (IOException e) {
+                    host.onFailure(e);
+                }
+            });
+        }
+
+        @Override
+        public void close() {
+            openCount--;
+            copiedBytes -= writes.getSizeBytes();
+            host.executeLargeRead(this::releaseMemory);
+        }
+
+        private synchronized void releaseMemory() {
+            isLost = true;
+            database.getGuardedDatabase().unpinCursor(cursor);
+            writes.close();
+        }
+
+        private synchronized @Nullable Page readPage(Span span) {
+            if (isLost) {
+                return null;
+            }
+            byte[] end = SpanRead.getEnd(span);
+            baseSpan = new Span(span.start(), end, span.isReversed(), span.rowLimit(), BASE_PAGE_BYTES);
+            MergedRows rows = new MergedRows(this::readBaseRow, writes, span.start(), end, span.isReversed());
+            PageBuilder page = new PageBuilder(span);
+            Row row;
+            while (!page.isFull() && (row = rows.get()) != null) {
+                page.add(row);
+            }
+            baseRows = Collections.emptyIterator();
+            return isLost ? null : page.build();
+        }
+
+        private @Nullable Row readBaseRow() {
+            if (!baseRows.hasNext() && baseSpan != null) {
+                host.pauseIfDue();
+                Page page = database.getGuardedDatabase().tryReadPinned(cursor, baseSpan);
+                isLost = page == null;
+                baseRows =
+                        page == null ? Collections.emptyIterator() : page.rows().iterator();
+                baseSpan = page == null ? null : baseSpan.findRemainder(page);
+            }
+            return baseRows.hasNext() ? baseRows.next() : null;
+        }
+    }
+}
