@@ -4,6 +4,7 @@ import io.rondo.protocol.api.Callback;
 import io.rondo.protocol.api.ClientLoad;
 import io.rondo.protocol.api.Command;
 import io.rondo.protocol.api.Database;
+import io.rondo.protocol.api.DeadlineDatabase;
 import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.api.HealthAssessment;
 import io.rondo.protocol.api.ReadResult;
@@ -132,19 +133,29 @@ public final class Engine implements Database {
 
     @Override
     public void submit(Command command, Callback<byte[]> callback) {
+        submit(command, Long.MAX_VALUE, callback);
+    }
+
+    /** See {@link DeadlineDatabase#submit}. */
+    public void submit(Command command, long deadlineMicros, Callback<byte[]> callback) {
         if (components.rowDamage.isAnyLost(command.getReads())) {
             components.observer.failRequest(callback, Failure.UNAVAILABLE);
             return;
         }
         components.maintenance.wake();
         components.prefetcher.addToken(command.getTokens()[0], true);
-        components.batcher.submit(command, callback);
+        components.batcher.submit(command, deadlineMicros, callback);
     }
 
     @Override
     public void read(List<Span> spans, Callback<ReadResult> callback) {
+        read(spans, Long.MAX_VALUE, callback);
+    }
+
+    /** See {@link DeadlineDatabase#read}. */
+    public void read(List<Span> spans, long deadlineMicros, Callback<ReadResult> callback) {
         components.prefetcher.addToken(spans.getFirst().getFirstToken(), false);
-        components.readBatcher.read(spans, callback);
+        components.readBatcher.read(spans, deadlineMicros, callback);
     }
 
     /** Whether a multi-token transaction of this engine on one of {@code tokens} has recently waited long for its dependencies. */

@@ -3,7 +3,7 @@ package io.rondo.protocol;
 /**
  * The thresholds of admission control, for one engine.
  *
- * @param maxWaitMicros the age at which a request that has not started is refused, because it would end in an indefinite timeout
+ * @param maxWaitMicros the longest time for which an engine queues a request, whatever its deadline
  * @param standingQueueMicros the duration from which a queue for busy replicas is overload, and no longer a burst
  * @param standingQueueLength the length of such a queue at which further requests are refused at once
  * @param windowRequests the unacknowledged requests to one peer
@@ -31,6 +31,11 @@ public record Limits(
         long longWaitMicros,
         long minStallMicros,
         long minPauseMicros) {
+
+    /** The deadline in this engine of a request that arrives at {@code arrivalMicros} with {@code deadlineMicros}. */
+    public long clampDeadline(long deadlineMicros, long arrivalMicros) {
+        return Math.min(deadlineMicros, arrivalMicros + maxWaitMicros);
+    }
 
     /** Production values. A peer connection queues 8 MiB, and carries a large command and its outcome separately. */
     public static Limits createDefault(long requestTimeoutMicros) {

@@ -45,6 +45,7 @@ import io.rondo.server.disk.Identity;
 import io.rondo.server.fault.FaultInjector;
 import io.rondo.server.health.HealthMonitor;
 import io.rondo.server.loop.EventLoop;
+import io.rondo.server.loop.LoopRuntime;
 import io.rondo.server.loop.Sockets;
 import io.rondo.server.metrics.LoopMetrics;
 import io.rondo.server.metrics.NodeMetrics;
@@ -151,8 +152,9 @@ final class RunningNode implements MembershipListener, AdministeredNode {
                 .limit(identity.loopCount())
                 .toList();
         database = new RoutingDatabase(
+                LoopRuntime.SYSTEM,
                 loopMetrics,
-                config.engineSettings().apply(identity.loopCount()).limits().maxWaitMicros());
+                config.engineSettings().apply(identity.loopCount()).requestTimeoutMicros());
         connector = new Connector(tls == null ? null : tls.peerClient(), faults);
         ControlTransport controlTransport = new ControlTransport(controlLoop, connector, this::receiveControlMessage);
         membership = loadMembership(

@@ -25,7 +25,7 @@ import java.util.Queue;
 
 /**
  * Starts, holds or refuses each request of an engine. A request that {@link Capacity} finds a {@link Bottleneck} for waits in
- * the queue of that bottleneck, oldest first, and is refused with its reason once waiting is futile. Only the head of a queue
+ * the queue of that bottleneck, earliest deadline first, and is refused with its reason once waiting is futile. Only the head of a queue
  * is examined, so a backlog costs no processor time. See journal/admission.md.
  */
 public final class AdmissionController {
@@ -33,14 +33,14 @@ public final class AdmissionController {
     private static final long PING_SPACING_MICROS = 1000;
 
     private record Entry(Waiter waiter, long sequence) {
-        static final Comparator<Entry> ARRIVAL_ORDER = Comparator.<Entry>comparingLong(
-                        entry -> entry.waiter().getArrivalMicros())
+        static final Comparator<Entry> DEADLINE_ORDER = Comparator.<Entry>comparingLong(
+                        entry -> entry.waiter().getDeadlineMicros())
                 .thenComparingLong(Entry::sequence);
     }
 
     private final class WaitQueue {
         final Bottleneck bottleneck;
-        final Queue<Entry> entries = new PriorityQueue<>(Entry.ARRIVAL_ORDER);
+        final Queue<Entry> entries = new PriorityQueue<>(Entry.DEADLINE_ORDER);
         final long createdMicros = scheduler.getNowMicros();
         long lastArrivalMicros;
 
@@ -137,11 +137,6 @@ public final class AdmissionController {
         }
     }
 
-    /** The time at which {@code waiter} is refused unless it has started. */
-    public long getDeadlineMicros(Waiter waiter) {
-        return waiter.getArrivalMicros() + limits.maxWaitMicros();
-    }
-
     /** Counts a command that starts. The bytes of a large one are released when the returned timer runs. */
     public Scheduler.Timer leaseBytes(Command command, int commandBytes) {
         long byteCount = capacity.takeLargeBytes(command, commandBytes);
@@ -236,7 +231,7 @@ public final class AdmissionController {
     }
 
     private boolean isExpired(Waiter waiter, Bottleneck bottleneck) {
-        return scheduler.getNowMicros() >= getDeadlineMicros(waiter)
+        return scheduler.getNowMicros() >= waiter.getDeadlineMicros()
                 || (bottleneck.reason() == Failure.UNAVAILABLE
                         && failureDetector.isMajorityLost(
                                 requireNonNull(bottleneck.shards()), waiter.getArrivalMicros()));

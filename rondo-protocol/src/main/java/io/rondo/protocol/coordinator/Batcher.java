@@ -51,15 +51,19 @@ public final class Batcher {
         this.conflicts = new ConflictScheduler(this);
     }
 
-    public void submit(Command command, Callback<byte[]> callback) {
+    public void submit(Command command, long deadlineMicros, Callback<byte[]> callback) {
         // One queue may fill only three quarters of maxRequests, which leaves capacity for other tokens.
         if (admission.tryAccept(unansweredCount + getWaitingCount(command.getTokens()) / 3, callback)) {
             unansweredCount++;
             long delayMicros = scheduler.getTtlDelayMicros();
             if (delayMicros > 0 && command.startsTtl()) {
-                scheduler.schedule(delayMicros, () -> enqueueRequest(new Request(this, command, callback)));
+                // This delay is no sign of overload, so it moves the deadline.
+                long delayedDeadlineMicros =
+                        settings.limits().clampDeadline(deadlineMicros, scheduler.getNowMicros()) + delayMicros;
+                scheduler.schedule(
+                        delayMicros, () -> enqueueRequest(new Request(this, command, delayedDeadlineMicros, callback)));
             } else {
-                enqueueRequest(new Request(this, command, callback));
+                enqueueRequest(new Request(this, command, deadlineMicros, callback));
             }
         }
     }

@@ -59,11 +59,11 @@ final class CommandQueue implements Proposal.Listener {
     }
 
     void addRequest(Request request) {
-        if (waiting.isEmpty() || waiting.getLast().arrivalMicros <= request.arrivalMicros) {
+        if (waiting.isEmpty() || waiting.getLast().deadlineMicros <= request.deadlineMicros) {
             waiting.add(request);
         } else {
             List<Request> younger = new ArrayList<>();
-            while (!waiting.isEmpty() && waiting.getLast().arrivalMicros > request.arrivalMicros) {
+            while (!waiting.isEmpty() && waiting.getLast().deadlineMicros > request.deadlineMicros) {
                 younger.add(waiting.removeLast());
             }
             waiting.add(request);
@@ -161,8 +161,7 @@ final class CommandQueue implements Proposal.Listener {
         // Callbacks may submit to this queue. They must not schedule a flush for a queue that this one removes.
         long nowMicros = batcher.scheduler.getNowMicros();
         while (!waiting.isEmpty()
-                && (nowMicros >= batcher.admission.getDeadlineMicros(waiting.element())
-                        || batcher.capacity.isShedding(token))) {
+                && (nowMicros >= waiting.element().deadlineMicros || batcher.capacity.isShedding(token))) {
             Request request = waiting.remove();
             releaseClaims(request);
             // The transactions in flight are the reason, unless something else has kept those from finishing.

@@ -206,7 +206,7 @@ final class ConflictScheduler {
     private boolean tryDispatchRequest(Request request, Shards shards, boolean mayStart) {
         long[] tokens = request.command.getTokens();
         // The queue refuses a request whose deadline has passed.
-        if (scheduler.getNowMicros() >= batcher.admission.getDeadlineMicros(request) || shouldBatch(tokens)) {
+        if (scheduler.getNowMicros() >= request.deadlineMicros || shouldBatch(tokens)) {
             batchRequest(request);
         } else if (!mayStart || isBlockedLimitReached(shards) || !window.tryMakeRoom(shards)) {
             return false;

@@ -108,11 +108,10 @@ final class Proposal {
         this.id = definition.id();
         this.batch = batch;
         this.listener = listener;
-        long oldestMicros = Long.MAX_VALUE;
+        this.deadlineMicros = Long.MAX_VALUE;
         for (int index = 0; index < batch.size(); index++) {
-            oldestMicros = Math.min(oldestMicros, batch.get(index).arrivalMicros);
+            deadlineMicros = Math.min(deadlineMicros, batch.get(index).getTimeoutMicros());
         }
-        this.deadlineMicros = oldestMicros + coordinator.settings.requestTimeoutMicros();
         this.shards = coordinator.ring.getShards(definition.tokens(), id.getEpoch());
         this.votes = new VoteCount(definition, shards);
         this.durabilityWait = definition.hasMixedReplicaSets()
@@ -466,8 +465,8 @@ final class Proposal {
         deadlineMicros = startMicros + coordinator.settings.getProposalLifetimeMicros();
         hasTimedOut = true;
         for (Request request : getHeldRequests()) {
-            if (nowMicros - request.arrivalMicros < timeoutMicros * 99 / 100) {
-                deadlineMicros = Math.min(deadlineMicros, request.arrivalMicros + timeoutMicros);
+            if (request.getTimeoutMicros() - nowMicros > timeoutMicros / 100) {
+                deadlineMicros = Math.min(deadlineMicros, request.getTimeoutMicros());
                 hasTimedOut = false;
             } else if (!request.isAnswered) {
                 listener.onTimeout(request);

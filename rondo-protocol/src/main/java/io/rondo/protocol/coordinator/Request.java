@@ -19,6 +19,7 @@ final class Request implements Waiter {
     final byte[] encoded;
     final Callback<byte[]> callback;
     final long arrivalMicros;
+    final long deadlineMicros;
     boolean isRetry;
     boolean isAnswered;
     private final Batcher batcher;
@@ -26,12 +27,25 @@ final class Request implements Waiter {
     private int replicaSetEpoch;
     private Scheduler.Timer byteLease = Scheduler.Timer.NONE;
 
-    Request(Batcher batcher, Command command, Callback<byte[]> callback) {
+    Request(Batcher batcher, Command command, long deadlineMicros, Callback<byte[]> callback) {
         this.batcher = batcher;
         this.command = command;
         this.encoded = command.encode();
         this.callback = callback;
         this.arrivalMicros = batcher.scheduler.getNowMicros();
+        this.deadlineMicros = batcher.settings.limits().clampDeadline(deadlineMicros, arrivalMicros);
+    }
+
+    @Override
+    public long getDeadlineMicros() {
+        return deadlineMicros;
+    }
+
+    /** The time at which a proposed command is reported as timed out. One that is proposed at its deadline still has time to commit. */
+    long getTimeoutMicros() {
+        return deadlineMicros
+                + batcher.settings.requestTimeoutMicros()
+                - batcher.settings.limits().maxWaitMicros();
     }
 
     @Override

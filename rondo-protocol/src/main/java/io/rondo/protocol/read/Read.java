@@ -32,6 +32,7 @@ abstract sealed class Read implements Cancellation, Waiter permits LocalRead, Re
     private final Callback<ReadResult> callback;
     private final long arrivalMicros;
     private final Retransmitter.Retry retry;
+    private long deadlineMicros;
     private volatile boolean isCancelled;
 
     Read(Reader reader, List<Span> spans, boolean mayForward, Callback<ReadResult> callback, long arrivalMicros) {
@@ -71,6 +72,17 @@ abstract sealed class Read implements Cancellation, Waiter permits LocalRead, Re
     @Override
     public long getArrivalMicros() {
         return arrivalMicros;
+    }
+
+    @Override
+    public long getDeadlineMicros() {
+        return deadlineMicros;
+    }
+
+    /** Starts the read, or queues it until {@code requestDeadlineMicros} at the latest. */
+    void startOrQueue(long requestDeadlineMicros) {
+        deadlineMicros = reader.settings.limits().clampDeadline(requestDeadlineMicros, arrivalMicros);
+        resume();
     }
 
     @Override
@@ -114,7 +126,7 @@ abstract sealed class Read implements Cancellation, Waiter permits LocalRead, Re
         if (!isFinished) {
             isCancelled = true;
             finish();
-            reader.startRead(spans, mayForward, callback, arrivalMicros);
+            reader.startRead(spans, mayForward, callback, arrivalMicros, deadlineMicros);
         }
     }
 

@@ -28,12 +28,13 @@ public final class ReadBatcher {
     /** The reads beyond this size start again, each by itself. */
     private static final int MAX_BATCH_BYTES = 8 << 20;
 
-    /** A read of one span, with the {@code count - 1} earlier ones of its batch. */
+    /** A read of one span, with the {@code count - 1} earlier ones of its batch and the latest deadline among them. */
     private record Request(
             List<Span> spans,
             Callback<ReadResult> callback,
             @Nullable Request previous,
-            int count) {}
+            int count,
+            long deadlineMicros) {}
 
     private final AdmissionController admission;
     private final Scheduler scheduler;
@@ -62,22 +63,28 @@ public final class ReadBatcher {
         this.reader = reader;
     }
 
-    public void read(List<Span> spans, Callback<ReadResult> callback) {
+    public void read(List<Span> spans, long deadlineMicros, Callback<ReadResult> callback) {
         long token = spans.getFirst().getFirstToken();
         // A forwarded read is not merged, because its result has to fit one message.
         if (spans.size() > 1
                 || spans.getFirst().getLastToken() != token
                 || state.findRangeOfToken(token) == null
                 || rowDamage.isAnyDamaged(spans)) {
-
-            reader.read(spans, callback);
+            reader.read(spans, deadlineMicros, callback);
             return;
         }
         if (lastRequests.isEmpty()) {
             scheduler.defer(startTask);
         }
         Request previous = lastRequests.get(token);
-        Request request = new Request(spans, callback, previous, previous == null ? 1 : previous.count() + 1);
+        Request request = previous == null
+                ? new Request(spans, callback, null, 1, deadlineMicros)
+                : new Request(
+                        spans,
+                        callback,
+                        previous,
+                        previous.count() + 1,
+                        Math.max(deadlineMicros, previous.deadlineMicros()));
         if (request.count() < MAX_BATCH_READS) {
             lastRequests.put(token, request);
         } else {
@@ -94,7 +101,7 @@ public final class ReadBatcher {
 
     private void startBatch(Request last) {
         if (last.count() == 1) {
-            reader.read(last.spans(), last.callback());
+            reader.read(last.spans(), last.deadlineMicros(), last.callback());
             return;
         }
         Batch batch = new Batch(last);
@@ -103,7 +110,9 @@ public final class ReadBatcher {
             observer.onEvent(Event.READ_MERGED, last.count() - 1);
             List<Span> spans = batch.distinctSpans;
             reader.read(
-                    spans.size() == 1 ? spans : new BoundedQuery(spans, MAX_BATCH_BYTES, false).encodeSpans(), batch);
+                    spans.size() == 1 ? spans : new BoundedQuery(spans, MAX_BATCH_BYTES, false).encodeSpans(),
+                    last.deadlineMicros(),
+                    batch);
         }
     }
 

@@ -115,7 +115,11 @@ public final class Reader {
     }
 
     public void read(List<Span> spans, Callback<ReadResult> callback) {
-        startRead(spans, true, callback, scheduler.getNowMicros());
+        read(spans, Long.MAX_VALUE, callback);
+    }
+
+    void read(List<Span> spans, long deadlineMicros, Callback<ReadResult> callback) {
+        startRead(spans, true, callback, scheduler.getNowMicros(), deadlineMicros);
     }
 
     /** Ignores the repetition of a pending read. Its sender cannot distinguish a slow read from a lost message. */
@@ -140,7 +144,8 @@ public final class Reader {
                         sendRefusal(sender, request.readId());
                     }
                 },
-                scheduler.getNowMicros());
+                scheduler.getNowMicros(),
+                Long.MAX_VALUE);
     }
 
     /** The sender made its reply after the client's request had arrived, so that counts like the answer to a probe from here. */
@@ -168,7 +173,7 @@ public final class Reader {
         } else if (admission.tryAccept(reads.size(), callback)) {
             LocalRead read = new LocalRead(this, replica, spans, false, callback, scheduler.getNowMicros());
             read.addReply(sender.nodeId(), request.senderReply());
-            addRead(read);
+            addRead(read, Long.MAX_VALUE);
         }
     }
 
@@ -232,7 +237,12 @@ public final class Reader {
         List.copyOf(reads.values()).forEach(Read::restartIfEpochChanged);
     }
 
-    void startRead(List<Span> spans, boolean mayForward, Callback<ReadResult> callback, long startMicros) {
+    void startRead(
+            List<Span> spans,
+            boolean mayForward,
+            Callback<ReadResult> callback,
+            long startMicros,
+            long deadlineMicros) {
         if (!admission.tryAccept(reads.size(), callback)) {
             return;
         }
@@ -242,7 +252,7 @@ public final class Reader {
                     && self.ownsRange(ring.getRange(spans.getFirst().getFirstToken()))) {
                 snapshots.runQuery(query, callback);
             } else {
-                addRead(new RemoteSnapshotRead(this, query.getNodeId(), spans, callback, startMicros));
+                addRead(new RemoteSnapshotRead(this, query.getNodeId(), spans, callback, startMicros), deadlineMicros);
             }
             return;
         }
@@ -254,12 +264,13 @@ public final class Reader {
         addRead(
                 replica != null
                         ? new LocalRead(this, replica, spans, mayForward, callback, startMicros)
-                        : new RemoteRead(this, spans, callback, startMicros));
+                        : new RemoteRead(this, spans, callback, startMicros),
+                deadlineMicros);
     }
 
-    private void addRead(Read read) {
+    private void addRead(Read read, long deadlineMicros) {
         reads.put(read.id, read);
-        read.resume();
+        read.startOrQueue(deadlineMicros);
     }
 
     void removeRead(long id) {

@@ -11,7 +11,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -28,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Netty logs and ignores an exception from its own tasks. One from a task given to {@link #execute} or {@link #offer}
  * is fatal instead, because the state machine may be inconsistent.
  */
-public final class EventLoop implements Executor {
+public final class EventLoop implements Loop {
     private static final long ORIGIN_NANOS = System.nanoTime();
     private static final int QUEUE_CHUNK_LENGTH = 1024;
     private static final int MAX_QUEUED_INPUTS = 1 << 16;
@@ -113,25 +112,29 @@ public final class EventLoop implements Executor {
         pollers.add(poller);
     }
 
-    /** Queues a task that must not be lost. The caller bounds the number of such tasks. Thread-safe. */
     @Override
     public void execute(Runnable task) {
         enqueue(completions, task);
     }
 
-    /** Queues new work, unless the queue is full. Thread-safe. */
+    @Override
     public boolean offer(Runnable task) {
         return enqueue(inputs, task);
     }
 
-    /** Runs {@code task} once, at the end of the current iteration. Call on this loop. */
+    @Override
     public void runAtFlush(Runnable task) {
         peerFlushTasks.add(task);
     }
 
-    /** Like {@link #runAtFlush}, but later, since peers and the disk should not wait for the writes to hundreds of clients. */
+    @Override
     public void runAtClientFlush(Runnable task) {
         clientFlushTasks.add(task);
+    }
+
+    @Override
+    public boolean isCurrent() {
+        return io.inEventLoop();
     }
 
     /** Makes the loop run an iteration. Thread-safe. */

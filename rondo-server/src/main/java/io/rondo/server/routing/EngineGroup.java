@@ -34,7 +34,7 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
 /** The engines of a node, each on an event loop, and the delivery of messages to them. Thread-safe. */
-public final class EngineGroup implements EngineTransport.Receiver {
+public final class EngineGroup implements EngineTransport.Receiver, EngineDirectory {
     /**
      * What the engines of a node share.
      *
@@ -97,8 +97,9 @@ public final class EngineGroup implements EngineTransport.Receiver {
         }
     }
 
-    LargeRowTokens getLargeRowTokens() {
-        return largeRowTokens;
+    @Override
+    public boolean hasSeenLargeRows(long[] tokens) {
+        return largeRowTokens.containsAny(tokens);
     }
 
     /** Replays all journals in parallel, and starts the scrub, which compares up to one chunk per loop and interval. */
@@ -185,15 +186,18 @@ public final class EngineGroup implements EngineTransport.Receiver {
         membership.onPeerUnreachable(nodeId);
     }
 
-    int getLoopIndex(long token) {
+    @Override
+    public int getLoopIndex(long token) {
         return Ranges.getLoopIndex(ranges.getRange(token), loops.size());
     }
 
-    EventLoop getLoop(int loopIndex) {
+    @Override
+    public EventLoop getLoop(int loopIndex) {
         return loops.get(loopIndex);
     }
 
-    Engine getEngine(int loopIndex) {
+    @Override
+    public Engine getEngine(int loopIndex) {
         return engines.get(loopIndex);
     }
 

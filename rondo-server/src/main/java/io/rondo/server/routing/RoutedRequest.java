@@ -1,10 +1,9 @@
 package io.rondo.server.routing;
 
-import static java.util.Objects.requireNonNull;
-
 import io.rondo.protocol.api.Callback;
 import io.rondo.protocol.api.Failure;
-import io.rondo.server.loop.EventLoop;
+import io.rondo.server.loop.Loop;
+import io.rondo.server.loop.LoopRuntime;
 import io.rondo.server.metrics.LoopMetrics;
 import io.rondo.server.metrics.RequestKind;
 import java.util.Objects;
@@ -19,51 +18,44 @@ import org.slf4j.LoggerFactory;
 abstract class RoutedRequest<T> implements Runnable, Callback<T> {
     private static final Logger LOGGER = LoggerFactory.getLogger(RoutedRequest.class);
 
+    /** An engine's loop, and what the requests to it share. */
+    record Route(LoopRuntime runtime, Loop loop, LoopMetrics metrics, ResultsInTransit resultsInTransit) {}
+
+    private final Route route;
     private final RequestKind kind;
     private final long token;
+    private final long startMicros;
+    private final long deadlineMicros;
     private final Callback<T> callback;
-    private final long startMicros = EventLoop.getMonotonicMicros();
-    private @Nullable EventLoop callbackLoop;
-    private @Nullable LoopMetrics metrics;
-    private @Nullable ResultsInTransit resultsInTransit;
-    private long latestStartMicros;
-    private long resultBytes;
+    private final Loop callbackLoop;
     private @Nullable T result;
     private @Nullable Failure failure;
 
-    RoutedRequest(RequestKind kind, long token, Callback<T> callback) {
+    RoutedRequest(Route route, RequestKind kind, long token, long deadlineMicros, Callback<T> callback) {
+        this.route = route;
         this.kind = kind;
         this.token = token;
+        this.deadlineMicros = deadlineMicros;
         this.callback = callback;
+        startMicros = route.runtime().getMonotonicMicros();
+        callbackLoop = Objects.requireNonNullElse(route.runtime().findCurrentLoop(), route.loop());
     }
 
     /** Calls the engine, on its loop, with this object as the callback. */
-    abstract void start();
+    abstract void start(long homeToken, long requestDeadlineMicros);
 
-    final long getToken() {
-        return token;
-    }
-
-    final void sendTo(
-            EventLoop engineLoop, LoopMetrics engineMetrics, ResultsInTransit nodeResults, long maxWaitMicros) {
-        latestStartMicros = startMicros + maxWaitMicros;
-        resultsInTransit = nodeResults;
-        metrics = engineMetrics;
-        callbackLoop = Objects.requireNonNullElse(EventLoop.findCurrent(), engineLoop);
-        if (!engineLoop.offer(this)) {
-            refuse(Failure.EVENT_LOOP_BACKLOG);
+    final void send() {
+        if (!route.loop().offer(this)) {
+            callback.onFailure(Failure.EVENT_LOOP_BACKLOG);
         }
-    }
-
-    final void refuse(Failure cause) {
-        callback.onFailure(cause);
     }
 
     @Override
     public final void run() {
         if (result != null) {
+            long resultBytes = ResultsInTransit.countBytes(result);
             if (resultBytes > 0) {
-                requireNonNull(resultsInTransit).remove(resultBytes);
+                route.resultsInTransit().remove(resultBytes);
             }
             T response = result;
             // This object stays reachable from the row store while an older read is pending.
@@ -71,17 +63,17 @@ abstract class RoutedRequest<T> implements Runnable, Callback<T> {
             deliverResult(response);
         } else if (failure != null) {
             deliverFailure(failure);
-        } else if (EventLoop.getMonotonicMicros() >= latestStartMicros) {
-            requireNonNull(metrics).failRequest(this, Failure.EVENT_LOOP_BACKLOG);
+        } else if (route.runtime().getMonotonicMicros() >= deadlineMicros) {
+            route.metrics().failRequest(this, Failure.EVENT_LOOP_BACKLOG);
         } else {
-            start();
+            start(token, deadlineMicros);
         }
     }
 
     @Override
     public final void onSuccess(T response) {
-        resultBytes = ResultsInTransit.countBytes(response);
-        if (resultBytes == 0 || requireNonNull(resultsInTransit).tryAdd(resultBytes)) {
+        long resultBytes = ResultsInTransit.countBytes(response);
+        if (resultBytes == 0 || route.resultsInTransit().tryAdd(resultBytes)) {
             result = response;
         } else {
             failure = Failure.RESULT_MEMORY;
@@ -96,8 +88,8 @@ abstract class RoutedRequest<T> implements Runnable, Callback<T> {
     }
 
     private void sendBack() {
-        requireNonNull(metrics).recordRequest(kind, token, startMicros, failure);
-        requireNonNull(callbackLoop).execute(this);
+        route.metrics().recordRequest(kind, token, startMicros, failure);
+        callbackLoop.execute(this);
     }
 
     private void deliverResult(T response) {

@@ -6,45 +6,64 @@ import io.rondo.cql.CqlException;
 import io.rondo.protocol.Engine;
 import io.rondo.protocol.api.Callback;
 import io.rondo.protocol.api.Command;
-import io.rondo.protocol.api.Database;
+import io.rondo.protocol.api.DeadlineDatabase;
 import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.api.ReadResult;
 import io.rondo.protocol.row.Span;
-import io.rondo.server.loop.EventLoop;
+import io.rondo.server.loop.LoopRuntime;
 import io.rondo.server.metrics.LoopMetrics;
 import io.rondo.server.metrics.RequestKind;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Passes each request to the engine that owns its home token. The callback runs on the event loop that made the
  * request, or else on the engine's, and never inside the engine. Thread-safe.
  */
-public final class RoutingDatabase implements Database {
+public final class RoutingDatabase implements DeadlineDatabase {
+    private record Routes(EngineDirectory engines, List<RoutedRequest.Route> byLoopIndex) {
+        RoutedRequest.Route getRoute(long token) {
+            return byLoopIndex.get(engines.getLoopIndex(token));
+        }
+    }
+
+    private final LoopRuntime runtime;
     private final List<LoopMetrics> metrics;
-    private final long maxWaitMicros;
+    private final long requestTimeoutMicros;
     private final HomeTokenSelector homeTokenSelector = new HomeTokenSelector();
     private final ContentionGroups contentionGroups = new ContentionGroups();
     private final ResultsInTransit resultsInTransit =
             new ResultsInTransit(Runtime.getRuntime().maxMemory() / 16);
-    private volatile @Nullable EngineGroup engines;
+    private volatile @Nullable Routes routes;
 
     /**
      * @param metrics one element for each loop
-     * @param maxWaitMicros how long a request may wait for the loop of its engine
+     * @param requestTimeoutMicros sets the deadline of the node's own requests, which bring none
      */
-    public RoutingDatabase(List<LoopMetrics> metrics, long maxWaitMicros) {
-        this.maxWaitMicros = maxWaitMicros;
+    public RoutingDatabase(LoopRuntime runtime, List<LoopMetrics> metrics, long requestTimeoutMicros) {
+        this.runtime = runtime;
         this.metrics = metrics;
+        this.requestTimeoutMicros = requestTimeoutMicros;
     }
 
     /** Requests before this call fail as unavailable. */
-    public void setEngines(EngineGroup engines) {
-        this.engines = engines;
+    public void setEngines(EngineDirectory engines) {
+        routes = new Routes(
+                engines,
+                IntStream.range(0, metrics.size())
+                        .mapToObj(index -> new RoutedRequest.Route(
+                                runtime, engines.getLoop(index), metrics.get(index), resultsInTransit))
+                        .toList());
     }
 
     @Override
     public void submit(Command command, Callback<byte[]> callback) {
+        submit(command, runtime.getMonotonicMicros() + requestTimeoutMicros, callback);
+    }
+
+    @Override
+    public void submit(Command command, long deadlineMicros, Callback<byte[]> callback) {
         try {
             // Inside the engine, the same exception would be fatal.
             command.encode();
@@ -52,51 +71,57 @@ public final class RoutingDatabase implements Database {
             callback.onFailure(Failure.REQUEST_MEMORY);
             return;
         }
+        Routes current = routes;
+        if (current == null) {
+            callback.onFailure(Failure.UNAVAILABLE);
+            return;
+        }
         long[] tokens = command.getTokens();
-        long homeToken = tokens.length == 1
+        long token = tokens.length == 1
                 ? tokens[0]
                 : contentionGroups.getHomeToken(
-                        tokens, homeTokenSelector.selectToken(tokens), EventLoop.getMonotonicMicros());
-        route(new RoutedRequest<>(RequestKind.WRITE, homeToken, callback) {
+                        tokens, homeTokenSelector.selectToken(tokens), runtime.getMonotonicMicros());
+        new RoutedRequest<>(current.getRoute(token), RequestKind.WRITE, token, deadlineMicros, callback) {
             @Override
-            void start() {
-                Engine engine = getEngine(getToken());
+            void start(long homeToken, long requestDeadlineMicros) {
+                Engine engine = getEngine(homeToken);
                 if (tokens.length > 1 && engine.isContended(tokens)) {
-                    contentionGroups.recordContention(tokens, getToken(), EventLoop.getMonotonicMicros());
+                    contentionGroups.recordContention(tokens, homeToken, runtime.getMonotonicMicros());
                 }
-                engine.submit(command, this);
+                engine.submit(command, requestDeadlineMicros, this);
             }
-        });
+        }.send();
     }
 
     @Override
     public boolean hasSeenLargeRows(long[] tokens) {
-        EngineGroup group = engines;
-        return group != null && group.getLargeRowTokens().containsAny(tokens);
+        Routes current = routes;
+        return current != null && current.engines().hasSeenLargeRows(tokens);
     }
 
     @Override
     public void read(List<Span> spans, Callback<ReadResult> callback) {
-        route(new RoutedRequest<>(RequestKind.READ, spans.getFirst().getFirstToken(), callback) {
-            @Override
-            void start() {
-                getEngine(getToken()).read(spans, this);
-            }
-        });
+        read(spans, runtime.getMonotonicMicros() + requestTimeoutMicros, callback);
     }
 
-    private void route(RoutedRequest<?> request) {
-        EngineGroup group = engines;
-        if (group == null) {
-            request.refuse(Failure.UNAVAILABLE);
-        } else {
-            int loopIndex = group.getLoopIndex(request.getToken());
-            request.sendTo(group.getLoop(loopIndex), metrics.get(loopIndex), resultsInTransit, maxWaitMicros);
+    @Override
+    public void read(List<Span> spans, long deadlineMicros, Callback<ReadResult> callback) {
+        Routes current = routes;
+        if (current == null) {
+            callback.onFailure(Failure.UNAVAILABLE);
+            return;
         }
+        long token = spans.getFirst().getFirstToken();
+        new RoutedRequest<>(current.getRoute(token), RequestKind.READ, token, deadlineMicros, callback) {
+            @Override
+            void start(long homeToken, long requestDeadlineMicros) {
+                getEngine(homeToken).read(spans, requestDeadlineMicros, this);
+            }
+        }.send();
     }
 
     private Engine getEngine(long token) {
-        EngineGroup group = requireNonNull(engines);
-        return group.getEngine(group.getLoopIndex(token));
+        EngineDirectory engines = requireNonNull(routes).engines();
+        return engines.getEngine(engines.getLoopIndex(token));
     }
 }

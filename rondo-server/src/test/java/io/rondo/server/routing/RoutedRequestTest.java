@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.rondo.protocol.api.Callback;
 import io.rondo.protocol.api.Failure;
 import io.rondo.server.loop.EventLoop;
+import io.rondo.server.loop.LoopRuntime;
 import io.rondo.server.metrics.LoopMetrics;
 import io.rondo.server.metrics.RequestKind;
 import java.time.Duration;
@@ -22,7 +23,7 @@ class RoutedRequestTest {
         assertFailure(0, Failure.EVENT_LOOP_BACKLOG);
     }
 
-    private static void assertFailure(long maxWaitMicros, Failure expected) throws InterruptedException {
+    private static void assertFailure(long deadlineMicros, Failure expected) throws InterruptedException {
         CompletableFuture<Failure> reportedFailure = new CompletableFuture<>();
         Callback<String> callback = new Callback<>() {
             @Override
@@ -38,12 +39,14 @@ class RoutedRequestTest {
         EventLoop loop = new EventLoop("test-loop", reportedFailure::completeExceptionally);
         loop.start();
         try {
-            new RoutedRequest<>(RequestKind.READ, 1, callback) {
+            var route = new RoutedRequest.Route(
+                    LoopRuntime.SYSTEM, loop, new LoopMetrics(Long.MAX_VALUE), new ResultsInTransit(1));
+            new RoutedRequest<>(route, RequestKind.READ, 1, deadlineMicros, callback) {
                 @Override
-                void start() {
+                void start(long homeToken, long requestDeadlineMicros) {
                     onSuccess("result");
                 }
-            }.sendTo(loop, new LoopMetrics(Long.MAX_VALUE), new ResultsInTransit(1), maxWaitMicros);
+            }.send();
 
             assertThat(reportedFailure).succeedsWithin(Duration.ofSeconds(30)).isEqualTo(expected);
         } finally {

@@ -40,6 +40,11 @@ public final class Clients {
 
     /** Gives {@code operation} to the engine of {@code loop}, and runs {@code onAnswer} after its callback. */
     public void send(Operation operation, EngineLoop loop, Runnable onAnswer) {
+        send(operation, loop, Long.MAX_VALUE, onAnswer);
+    }
+
+    /** The same with a deadline, on the monotonic clock of {@code loop}. */
+    public void send(Operation operation, EngineLoop loop, long deadlineMicros, Runnable onAnswer) {
         environment.trace().log(operation, "is sent to " + loop, operation.getRequest());
         unanswered.put(operation, loop.getProcess());
         long schemaVersion = loop.getProcess().getMachine().getSchemaFence();
@@ -49,9 +54,11 @@ public final class Clients {
                 case Operation.Request.Submit(TestCommand command) ->
                     engine.submit(
                             new VersionedCommand(command, schemaVersion, startsTtl),
+                            deadlineMicros,
                             createCallback(operation, Operation.Answer.Executed::new, onAnswer));
                 case Operation.Request.Read(List<Span> spans) ->
-                    engine.read(spans, createCallback(operation, Operation.Answer.RowsRead::new, onAnswer));
+                    engine.read(
+                            spans, deadlineMicros, createCallback(operation, Operation.Answer.RowsRead::new, onAnswer));
             }
         });
     }

@@ -115,6 +115,16 @@ final class Scenario {
         return send(nodeId, history.startRead(List.of(TestRows.getTokenSpan(token))));
     }
 
+    /** Sends a write or a read whose deadline is {@code remainingMicros} away. */
+    Operation sendWithDeadline(int nodeId, long token, boolean isWrite, long remainingMicros) {
+        Operation operation = isWrite
+                ? history.startCommand(List.of(Statement.createAppend(token)))
+                : history.startRead(List.of(TestRows.getTokenSpan(token)));
+        EngineLoop loop = getLoop(nodeId);
+        clients.send(operation, loop, loop.getProcess().getMonotonicMicros() + remainingMicros, () -> {});
+        return operation;
+    }
+
     Operation readAfterBarrier(int nodeId, long token) {
         BoundedQuery query = new BoundedQuery(List.of(TestRows.getTokenSpan(token)), Span.UNLIMITED, false, true);
         return send(nodeId, history.startRead(query.encodeSpans()));
