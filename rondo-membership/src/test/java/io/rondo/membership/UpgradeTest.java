@@ -7,8 +7,8 @@ import io.rondo.membership.fake.Answer;
 import io.rondo.membership.fake.FakeCluster;
 import io.rondo.membership.fake.FakeNode;
 import io.rondo.membership.register.RegisterName;
-import io.rondo.membership.state.NodeDescriptor;
 import io.rondo.protocol.api.Register;
+import io.rondo.protocol.ring.FeatureLevel;
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 
@@ -20,10 +20,11 @@ class UpgradeTest {
         assertThat(cluster.checker.states.firstEntry().getValue().isUpgradeComplete())
                 .isTrue();
         cluster.getNode(3).kill();
-        // Release 0.4.0 writes the state without its last list: a count and three releases.
+        // Release 0.4.0 writes the state without its last list: a count and three releases. Nor has it the 16 bytes
+        // after them.
         Register register = cluster.getNode(1).membership.getRegister(RegisterName.CLUSTER);
         byte[] bytes = register.getCached().bytes();
-        register.compareAndSet(1, Arrays.copyOf(bytes, bytes.length - 4), new Answer<>());
+        register.compareAndSet(1, Arrays.copyOf(bytes, bytes.length - 20), new Answer<>());
         cluster.events.runFor(30 * SECOND);
         assertThat(cluster.getNewestState().isUpgradeComplete()).isFalse();
 
@@ -55,14 +56,14 @@ class UpgradeTest {
         FakeNode node = cluster.addNodes(1, 3).getFirst();
         cluster.isolatedNodes.add(node);
         node.wipe();
-        node.descriptor = node.descriptor.withRelease(NodeDescriptor.LEGACY_RELEASE);
+        node.descriptor = node.descriptor.withRelease(FeatureLevel.RELEASE_0_6);
         cluster.isolatedNodes.clear();
         node.start();
 
         cluster.events.runFor(30 * SECOND);
 
         assertThat(node.isReady()).isFalse();
-        assertThat(node.warnings.getLast()).contains("release 0.4.0");
+        assertThat(node.warnings.getLast()).contains("release 0.6.0");
     }
 
     @Test
@@ -70,7 +71,7 @@ class UpgradeTest {
         FakeCluster mixed = new FakeCluster(1);
         mixed.addNodes(3, 3);
         FakeNode leaver = mixed.addStoppedNode("z1");
-        leaver.descriptor = leaver.descriptor.withRelease(NodeDescriptor.RELEASE_0_5);
+        leaver.descriptor = leaver.descriptor.withRelease(FeatureLevel.RELEASE_0_6);
         leaver.start();
         mixed.initializeAndWait(FakeCluster.PARAMETERS);
 
@@ -79,7 +80,34 @@ class UpgradeTest {
         mixed.getNode(1).start();
         mixed.events.runFor(10 * SECOND);
 
-        assertThat(mixed.getNewestState().supportsRelease06()).isFalse();
-        mixed.waitUntil(20 * SECOND, () -> mixed.getNewestState().supportsRelease06());
+        assertThat(mixed.getNewestState().getFeatureLevel().supportsRelease07()).isFalse();
+        mixed.waitUntil(
+                20 * SECOND, () -> mixed.getNewestState().getFeatureLevel().supportsRelease07());
+    }
+
+    @Test
+    void newClusterStartsAtTheLatestLevel() {
+        assertThat(cluster.checker.states.firstEntry().getValue().getFeatureLevel())
+                .isEqualTo(FeatureLevel.LATEST);
+    }
+
+    @Test
+    void levelRisesWithTheLastNodeAndRecordsTheTime() {
+        FakeCluster mixed = new FakeCluster(1);
+        mixed.addNodes(2, 2);
+        FakeNode last = mixed.addStoppedNode("z3");
+        last.descriptor = last.descriptor.withRelease(FeatureLevel.RELEASE_0_6);
+        last.start();
+        mixed.initializeAndWait(FakeCluster.PARAMETERS);
+        assertThat(mixed.getNewestState().getFeatureLevel()).isEqualTo(FeatureLevel.PREVIOUS);
+        long startMicros = last.membership.getClock().getClusterMicros();
+
+        last.descriptor = last.descriptor.withRelease(FeatureLevel.RELEASE_0_7);
+        last.start();
+        mixed.events.runFor(10 * SECOND);
+
+        FeatureLevel level = mixed.getNewestState().getFeatureLevel();
+        assertThat(level.supportsRelease07()).isTrue();
+        assertThat(level.raisedMicros()).isBetween(startMicros - SECOND, startMicros + 10 * SECOND);
     }
 }

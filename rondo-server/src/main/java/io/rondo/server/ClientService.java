@@ -82,7 +82,7 @@ final class ClientService {
                 : new AccessControl(membership.getRegister(RegisterName.ROLES), executor, lowPriority::executeHash);
 
         handshakeExecutor = lowPriority.getMetadataScheduler().createExecutor();
-        Database boundedDatabase = new BoundedDatabase(database, view::supportsRelease06, Limits.MAX_INPUT_BYTES);
+        Database boundedDatabase = new BoundedDatabase(database, Limits.MAX_INPUT_BYTES);
         processor = new RequestProcessor(
                 boundedDatabase,
                 membership.getRegister(RegisterName.SCHEMA),
@@ -98,8 +98,7 @@ final class ClientService {
                 view.getReplicationFactor(),
                 membership.getClock(),
                 range -> view.isSweeper(range, storageUsage.get().pressure() != DiskPressure.NONE),
-                new CoveredSchema(processor::getSchema, view::checkSchemaCoverage),
-                view::supportsRelease06);
+                new CoveredSchema(processor::getSchema, view::checkSchemaCoverage));
     }
 
     /** Blocks until the schema is current and the port is bound. */
@@ -184,7 +183,7 @@ final class ClientService {
             awaitBriefly(initializer.awaitDisconnection());
         }
         awaitBriefly(initializer.drain());
-        if (initializer.getConnectionCount() == 0 && membership.getClock().supportsRelease06()) {
+        if (initializer.getConnectionCount() == 0) {
             // Until then, peers must learn from this node that a Python client's resend is no update of another
             // process.
             TimeUnit.MICROSECONDS.sleep(WriteStamp.MAX_REORDERING_MICROS);

@@ -14,6 +14,7 @@ import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.api.Register;
 import io.rondo.protocol.api.WriteOrigin;
 import io.rondo.protocol.api.WriteOrigin.ResponseStatus;
+import io.rondo.protocol.ring.FeatureLevel;
 import io.rondo.protocol.ring.NodeSet;
 import io.rondo.protocol.ring.Ranges;
 import io.rondo.server.client.AnnouncementDelay;
@@ -45,12 +46,7 @@ final class DriverView implements ClusterView {
     /** Membership answers sooner, unless this node has been removed and runs no timers. */
     private static final long RESPONSE_CHECK_TIMEOUT_MILLIS = 1500;
 
-    private record Snapshot(
-            ClusterState state,
-            Map<Integer, List<Long>> tokens,
-            double joinProgress,
-            boolean isUpgradeComplete,
-            boolean supportsRelease06) {}
+    private record Snapshot(ClusterState state, Map<Integer, List<Long>> tokens, double joinProgress) {}
 
     private final Membership membership;
     private final EventLoop controlLoop;
@@ -76,7 +72,7 @@ final class DriverView implements ClusterView {
         this.controlLoop = controlLoop;
         this.schemaFence = schemaFence;
         localNode = state.getNode(localNodeId);
-        snapshot = new Snapshot(state, Map.of(), 1, false, false);
+        snapshot = new Snapshot(state, Map.of(), 1);
         setState(state);
         membership.getRegister(RegisterName.SCHEMA).addListener(_ -> schemaChangeNanos = System.nanoTime());
     }
@@ -87,7 +83,7 @@ final class DriverView implements ClusterView {
         // A driver must know the joiners before the nodes that it knows have left.
         boolean hasLeaver = state.nodes().stream().anyMatch(node -> node.state() == NodeState.LEAVING);
         double joinProgress = hasLeaver ? AnnouncementDelay.NO_DELAY_PROGRESS : state.getJoinProgress();
-        snapshot = new Snapshot(state, tokens, joinProgress, state.isUpgradeComplete(), state.supportsRelease06());
+        snapshot = new Snapshot(state, tokens, joinProgress);
         for (int nodeId : List.copyOf(announcedAddresses.keySet())) {
             // The protocol has no event for a new address.
             if (!tokens.containsKey(nodeId)
@@ -151,15 +147,14 @@ final class DriverView implements ClusterView {
     }
 
     /**
-     * Whether this node reclaims the expired rows of {@code range}. One live replica does, and each that {@code needsSpace}. Release 0.4.0
-     * cannot execute their commands.
+     * Whether this node reclaims the expired rows of {@code range}. One live replica does, and each that {@code needsSpace}.
      */
     boolean isSweeper(int range, boolean needsSpace) {
         NodeSet replicas = snapshot.state().getReplicas(range);
         for (int offset = 0; offset < replicas.size(); offset++) {
             int nodeId = replicas.get((range + offset) % replicas.size());
             if (nodeId == localNode.id()) {
-                return isUpgradeComplete();
+                return true;
             } else if (!needsSpace && membership.getHealth(nodeId).isUp()) {
                 return false;
             }
@@ -201,13 +196,8 @@ final class DriverView implements ClusterView {
     }
 
     @Override
-    public boolean isUpgradeComplete() {
-        return snapshot.isUpgradeComplete();
-    }
-
-    @Override
-    public boolean supportsRelease06() {
-        return snapshot.supportsRelease06();
+    public FeatureLevel getFeatureLevel() {
+        return snapshot.state().getFeatureLevel();
     }
 
     @Override

@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -121,27 +120,6 @@ public final class AccessControl {
                                         passwordChange == null ? hash.join() : passwordChange.selectHash(hash.join())),
                         passwordChange == null ? guard : passwordChange))
                 .thenApply(change -> new RoleEditor(change.before(), actor, scope).getResult(statement));
-    }
-
-    /**
-     * Revokes all grants in {@code resource} unless it exists. {@code existenceCheck} reads the cluster's schema after the roles
-     * were read, so no delay lets this revoke a grant on a later resource of that name.
-     */
-    public CompletableFuture<?> revokeOrphanedGrants(
-            Resource resource, Supplier<CompletableFuture<Boolean>> existenceCheck) {
-        AtomicBoolean exists = new AtomicBoolean();
-        return roles.updateSnapshot(
-                current -> exists.get() ? current.value() : removeGrants(current.value(), resource),
-                (_, effect) -> effect == StoredValue.Effect.CHANGE
-                        ? existenceCheck.get().thenAccept(exists::set).thenApply(_ -> !exists.get())
-                        : CompletableFuture.completedFuture(true));
-    }
-
-    /** Gives {@code creator} all permissions on {@code resource}, unless it is a superuser. */
-    public CompletableFuture<?> grantToCreator(Resource resource, Identity creator) {
-        return creator.isSuperuser()
-                ? CompletableFuture.completedFuture(true)
-                : roles.update(current -> addCreatorGrants(current, resource, creator));
     }
 
     /**

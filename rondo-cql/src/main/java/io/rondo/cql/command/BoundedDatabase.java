@@ -7,19 +7,17 @@ import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.api.ReadResult;
 import io.rondo.protocol.row.Span;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 
 /**
  * Submits reads and reclamations as {@link BoundedCommand}s, because their rows can grow before they execute. Above
  * {@code maxInputBytes} they fail with {@link Failure#RESULT_MEMORY}.
  */
-public record BoundedDatabase(Database database, BooleanSupplier supportsRelease06, int maxInputBytes)
-        implements Database {
+public record BoundedDatabase(Database database, int maxInputBytes) implements Database {
     @Override
     public void submit(Command command, Callback<byte[]> callback) {
         boolean needsLimit =
                 command instanceof ReadCommand || command instanceof ReclaimCommand || command instanceof PruneCommand;
-        if (!needsLimit || !supportsRelease06.getAsBoolean()) {
+        if (!needsLimit) {
             database.submit(command, callback);
             return;
         }

@@ -43,15 +43,13 @@ public final class GuardedSubmission implements Callback<byte[]> {
             RequestId id,
             Function<RequestGuard, Command> commandFactory,
             Callback<byte[]> callback) {
-        RequestGuard guard = execution.isUpgradeComplete()
-                ? new RequestGuard(
-                        id,
-                        chooseProof(execution, id),
-                        chooseLossRule(execution.getClock(), id),
-                        execution.getRanges(),
-                        getInheritedLossMicros(execution, id, commandFactory),
-                        execution.supportsRelease06() && id.mayBePredictable() ? execution.findRequester() : null)
-                : RequestGuard.createBeforeUpgrade(id);
+        RequestGuard guard = new RequestGuard(
+                id,
+                chooseProof(execution, id),
+                chooseLossRule(execution.getClock(), id),
+                execution.getRanges(),
+                getInheritedLossMicros(execution, id, commandFactory),
+                id.mayBePredictable() ? execution.findRequester() : null);
         InputSizeCheck.submit(
                 execution,
                 commandFactory.apply(guard),

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Measures the rows of a request that names many, before it becomes a transaction. An execution holds all rows of a
- * command in memory. It enforces the limit itself only for {@link Commands#BOUNDED_WRITE}, and blocks the partitions meanwhile.
+ * command in memory. It enforces the limit itself, but blocks the partitions meanwhile.
  */
 public final class InputSizeCheck implements Callback<ReadResult> {
     /** So few rows are not worth a round trip. */
@@ -33,7 +33,7 @@ public final class InputSizeCheck implements Callback<ReadResult> {
     /** So many rows are within the limit, whatever their size. */
     private static final int MAX_ROWS_WITHIN_LIMIT = Limits.MAX_INPUT_BYTES / Limits.MAX_REQUEST_BYTES;
 
-    /** Each round reads this many times the spans of the last, because a replica of release 0.5.0 sends the rows. */
+    /** Each round reads this many times the spans of the last. */
     private static final int GROWTH_FACTOR = 4;
 
     /** Each token may load a row of the largest size. */
@@ -64,7 +64,7 @@ public final class InputSizeCheck implements Callback<ReadResult> {
 
     /** Submits {@code command} if its rows are within the limit, and fails {@code execution} if not. */
     public static void submit(Execution execution, Command command, Callback<byte[]> callback) {
-        if (isNeeded(command.getReads()) || (!execution.supportsRelease06() && mayExceedLimit(command.getReads()))) {
+        if (isNeeded(command.getReads())) {
             run(execution, command.getReads(), () -> execution.getDatabase().submit(command, callback));
         } else if (command.getReads().size() > MAX_ROWS_WITHIN_LIMIT / 2
                 && execution.getDatabase().hasSeenLargeRows(command.getTokens())
@@ -128,7 +128,7 @@ public final class InputSizeCheck implements Callback<ReadResult> {
     private void startRound() {
         int endIndex = Math.min(
                 spans.size(),
-                nextIndex < MAX_UNMEASURED_SPANS && (isOptional || !execution.supportsRelease06())
+                nextIndex < MAX_UNMEASURED_SPANS && isOptional
                         ? nextIndex + MAX_ROWS_WITHIN_LIMIT
                         : Math.max(MAX_UNMEASURED_SPANS, GROWTH_FACTOR * nextIndex));
         Map<Long, List<Span>> spansByToken = new HashMap<>();

@@ -47,7 +47,7 @@ public final class MetadataGuard implements StoredValue.Guard {
     }
 
     public static StoredValue.Guard create(Execution execution, Database database, Executor executor) {
-        StampedFrame frame = execution.supportsRelease06() ? execution.stampFrame() : null;
+        StampedFrame frame = execution.stampFrame();
         return frame == null ? StoredValue.Guard.NONE : new MetadataGuard(execution, frame, database, executor);
     }
 

@@ -26,7 +26,7 @@ public final class OutcomeLookup implements Callback<byte[]> {
     }
 
     /**
-     * Needs {@link Execution#isUpgradeComplete}.
+     * Submits the lookup.
      *
      * @param token the first of the request
      */
@@ -37,14 +37,13 @@ public final class OutcomeLookup implements Callback<byte[]> {
                 RequestGuard.LossRule.NONE,
                 execution.getRanges(),
                 0,
-                fingerprint.digest() == null ? null : execution.findRequester());
+                execution.findRequester());
         WriteCommand command = WriteCommand.create(
                 new long[] {token},
                 guard,
                 fingerprint,
                 WriteProgram.createFailing(token),
-                execution.getSchemaVersion(),
-                fingerprint.digest() != null);
+                execution.getSchemaVersion());
         callback.setBindError(bindError);
         execution.getDatabase().submit(command, this);
     }

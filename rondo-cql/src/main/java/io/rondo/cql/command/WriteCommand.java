@@ -57,30 +57,25 @@ public final class WriteCommand implements Command {
     /**
      * Creates a command, and refuses one above the size limit. A {@link WriteProgram#bindError} is thrown if there is no
      * {@code guard}. Otherwise the command only stores the status {@link Status#NOT_APPLIED}.
-     *
-     * @param fingerprint has a digest exactly if {@code isBounded}
-     * @param isBounded whether every node knows {@link Commands#BOUNDED_WRITE}
      */
     public static WriteCommand create(
             long[] tokens,
             @Nullable RequestGuard guard,
             Fingerprint fingerprint,
             WriteProgram program,
-            long schemaVersion,
-            boolean isBounded) {
+            long schemaVersion) {
         CqlException error = program.bindError();
         if (error != null) {
             if (guard == null) {
                 throw error;
             }
             WriteCommand command =
-                    create(tokens, guard, fingerprint, WriteProgram.createFailing(tokens[0]), schemaVersion, isBounded);
+                    create(tokens, guard, fingerprint, WriteProgram.createFailing(tokens[0]), schemaVersion);
             command.bindError = error;
             return command;
         }
-        ByteWriter writer = Writers.takeScratch()
-                .writeByte(isBounded ? Commands.BOUNDED_WRITE : Commands.WRITE)
-                .writeVarint(tokens.length);
+        ByteWriter writer =
+                Writers.takeScratch().writeByte(Commands.BOUNDED_WRITE).writeVarint(tokens.length);
         for (long token : tokens) {
             writer.writeLong(token);
         }

@@ -17,6 +17,7 @@ import io.rondo.cql.syntax.SchemaStatement.DropKeyspace;
 import io.rondo.cql.syntax.SchemaStatement.DropTable;
 import io.rondo.cql.syntax.SchemaStatement.DropType;
 import io.rondo.cql.type.UserType;
+import io.rondo.protocol.ring.FeatureLevel;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiFunction;
@@ -32,7 +33,7 @@ public final class SchemaEditor {
     private final SchemaScope scope;
     private final Replication replication;
     private final List<String> warnings = new ArrayList<>();
-    private boolean supportsRelease06;
+    private FeatureLevel featureLevel = FeatureLevel.LATEST;
     private int metadataLossCount;
 
     public SchemaEditor(Schema schema, @Nullable String sessionKeyspace, Replication replication) {
@@ -41,9 +42,12 @@ public final class SchemaEditor {
         this.replication = replication;
     }
 
-    /** Allows definitions that only release 0.6.0 can read. */
-    public void setSupportsRelease06(boolean isSupported) {
-        supportsRelease06 = isSupported;
+    public void setFeatureLevel(FeatureLevel level) {
+        featureLevel = level;
+    }
+
+    public FeatureLevel getFeatureLevel() {
+        return featureLevel;
     }
 
     public void setMetadataLossCount(int lossCount) {
@@ -114,8 +118,7 @@ public final class SchemaEditor {
         String name = statement.table().name();
         checkName("Table", name);
         if (!keyspace.tables().containsKey(name)) {
-            return keyspace.withTable(
-                    TableEditor.create(statement, keyspace, selectTableId(), supportsRelease06, warnings));
+            return keyspace.withTable(TableEditor.create(statement, keyspace, selectTableId(), warnings));
         }
         if (!statement.isConditional()) {
             throw new AlreadyExistsException(keyspace.name(), name);

@@ -26,12 +26,11 @@ final class TableEditor {
 
     private TableEditor() {}
 
-    static Table create(
-            CreateTable statement, Keyspace keyspace, int id, boolean supportsRelease06, Collection<String> warnings) {
+    static Table create(CreateTable statement, Keyspace keyspace, int id, Collection<String> warnings) {
         checkKey(statement);
         List<Column> columns = new ArrayList<>();
         for (Definition definition : statement.columns()) {
-            columns.add(createColumn(definition, columns.size(), keyspace, statement, supportsRelease06));
+            columns.add(createColumn(definition, columns.size(), keyspace, statement));
         }
         Table table = new Table(keyspace.name(), statement.table().name(), id, columns, columns.size(), 0, "");
         return validate(Options.applyTableOptions(table, statement.options(), warnings));
@@ -69,8 +68,7 @@ final class TableEditor {
         }
     }
 
-    private static Column createColumn(
-            Definition definition, int id, Keyspace keyspace, CreateTable statement, boolean supportsRelease06) {
+    private static Column createColumn(Definition definition, int id, Keyspace keyspace, CreateTable statement) {
         String name = definition.name();
         int partitionIndex = statement.partitionKey().indexOf(name);
         int clusteringIndex = statement.clusteringKey().indexOf(name);
@@ -90,7 +88,7 @@ final class TableEditor {
                         Column.Kind.CLUSTERING,
                         clusteringIndex,
                         statement.clusteringOrder().contains(new Ordering(name, true)),
-                        supportsRelease06 && NanValues.mayContainNan(type));
+                        NanValues.mayContainNan(type));
     }
 
     private static Column createValueColumn(Definition definition, int id, Keyspace keyspace) {

@@ -7,6 +7,7 @@ import io.rondo.cql.type.ColumnSpec;
 import io.rondo.protocol.api.Command;
 import io.rondo.protocol.api.Database;
 import io.rondo.protocol.host.Clock;
+import io.rondo.protocol.ring.FeatureLevel;
 import io.rondo.protocol.ring.Ranges;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -58,14 +59,8 @@ public interface Execution {
         return Command.ANY_SCHEMA_VERSION;
     }
 
-    /** Whether every node can execute the commands that release 0.4.0 does not know. */
-    default boolean isUpgradeComplete() {
-        return true;
-    }
-
-    /** Whether every node can execute the commands that release 0.5.0 does not know. */
-    default boolean supportsRelease06() {
-        return true;
+    default FeatureLevel getFeatureLevel() {
+        return FeatureLevel.LATEST;
     }
 
     /** That of the schema from which the plan was made, or of a later one. */

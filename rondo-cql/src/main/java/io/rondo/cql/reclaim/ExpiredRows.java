@@ -26,8 +26,8 @@ public final class ExpiredRows {
     /** The commands that delete the expired rows of each page of {@code result} that has at least {@code minRowCount}. */
     public static List<ReclaimCommand> createCommands(
             List<Span> spans, ReadResult result, int minRowCount, Execution execution) {
-        Garbage garbage = new Garbage(
-                result.observedMicros(), execution.getClock().getGaps(), 0, _ -> false, execution.supportsRelease06());
+        Garbage garbage =
+                new Garbage(result.observedMicros(), execution.getClock().getGaps(), 0, _ -> false);
         List<ReclaimCommand> commands = new ArrayList<>();
         for (int index = 0; index < result.pages().size(); index++) {
             Page page = result.pages().get(index);

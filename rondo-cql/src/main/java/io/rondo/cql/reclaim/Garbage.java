@@ -18,8 +18,7 @@ import java.util.function.IntPredicate;
 import java.util.stream.Gatherers;
 
 /** Finds the garbage in adjacent rows of one range, and divides it into commands. */
-record Garbage(
-        long nowMicros, ClockGaps gaps, long calendarMicros, IntPredicate isRetiredTable, boolean supportsRelease06) {
+record Garbage(long nowMicros, ClockGaps gaps, long calendarMicros, IntPredicate isRetiredTable) {
     /** A command blocks its tokens for a round trip, and an event loop for about 10 µs a token. */
     private static final int MAX_SPANS_PER_COMMAND = 64;
 
@@ -66,7 +65,7 @@ record Garbage(
                         selectSpans(batch, Kind.OUTCOME),
                         selectSpans(batch, Kind.RETIRED_ROW),
                         horizonToken,
-                        supportsRelease06))
+                        true))
                 .toList();
     }
 
@@ -86,8 +85,7 @@ record Garbage(
         if (isRetiredTable.test(tableId)) {
             return Kind.RETIRED_ROW;
         }
-        return StoredRow.isEmpty(row.value())
-                        || ReclaimCommand.needsRewrite(row.value(), nowMicros, gaps, supportsRelease06)
+        return StoredRow.isEmpty(row.value()) || ReclaimCommand.needsRewrite(row.value(), nowMicros, gaps, true)
                 ? Kind.EXPIRED_ROW
                 : Kind.LIVE;
     }

@@ -18,7 +18,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalInt;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
@@ -45,7 +44,7 @@ public final class Sweeper {
     private final Clock clock;
     private final IntPredicate isOwnRange;
     private final Supplier<Schema> schemas;
-    private final BooleanSupplier supportsRelease06;
+
     private final SweepPacer pacer;
     private final List<Worker> workers = new ArrayList<>();
 
@@ -64,14 +63,12 @@ public final class Sweeper {
             int replicationFactor,
             Clock clock,
             IntPredicate isOwnRange,
-            Supplier<Schema> schemas,
-            BooleanSupplier supportsRelease06) {
+            Supplier<Schema> schemas) {
         this.database = database;
         this.ranges = ranges;
         this.clock = clock;
         this.isOwnRange = isOwnRange;
         this.schemas = schemas;
-        this.supportsRelease06 = supportsRelease06;
         pacer = new SweepPacer(ranges.dataRangeCount(), replicationFactor, clock.getMonotonicMicros());
         // A node that restarts often must not sweep the same first ranges every time.
         lastRange = Math.floorMod(clock.getClusterMicros() / 1000, ranges.dataRangeCount());
@@ -167,12 +164,8 @@ public final class Sweeper {
         }
 
         private void reclaim(Schema schema, Span span, Page page, long nowMicros) {
-            Garbage garbage = new Garbage(
-                    nowMicros,
-                    clock.getGaps(),
-                    clock.getCalendarMicros(),
-                    schema.getRetiredTableIds(),
-                    supportsRelease06.getAsBoolean());
+            Garbage garbage =
+                    new Garbage(nowMicros, clock.getGaps(), clock.getCalendarMicros(), schema.getRetiredTableIds());
             position = page.isTruncated() ? getResumeKey(page.rows().getLast(), garbage) : null;
             remainingRetryCount = MAX_READ_RETRIES;
             List<Row> garbageRows =

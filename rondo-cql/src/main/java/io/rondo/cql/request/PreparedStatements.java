@@ -3,7 +3,6 @@ package io.rondo.cql.request;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.rondo.cql.CqlException;
-import io.rondo.cql.LegacyValidation;
 import io.rondo.cql.StoredValue;
 import io.rondo.cql.row.Limits;
 import io.rondo.cql.schema.FormerSchemas;
@@ -41,11 +40,10 @@ final class PreparedStatements {
             String text, StatementSource source, Schema schema, Predicate<PreparedStatement> filter) {
         for (Schema candidate : FormerSchemas.findCandidates(schema, source.getCommandTableNames())) {
             try {
-                PlannedStatement planned = new LegacyValidation()
-                        .callInScope(() -> new PlannedStatement(
-                                source.parsed(),
-                                source.keyspace(),
-                                new StoredValue.Snapshot<>(OBSOLETE_SCHEMA_VERSION, candidate)));
+                PlannedStatement planned = new PlannedStatement(
+                        source.parsed(),
+                        source.keyspace(),
+                        new StoredValue.Snapshot<>(OBSOLETE_SCHEMA_VERSION, candidate));
                 if (filter.test(new PreparedStatement(text, planned, schema, _ -> null))) {
                     return add(text, planned, schema);
                 }

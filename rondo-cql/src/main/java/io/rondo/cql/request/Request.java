@@ -31,6 +31,7 @@ import io.rondo.protocol.api.Command;
 import io.rondo.protocol.api.Database;
 import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.host.Clock;
+import io.rondo.protocol.ring.FeatureLevel;
 import io.rondo.protocol.ring.Ranges;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
@@ -482,13 +483,8 @@ final class Request extends BoundedExecution {
     }
 
     @Override
-    public boolean isUpgradeComplete() {
-        return environment.cluster().isUpgradeComplete();
-    }
-
-    @Override
-    public boolean supportsRelease06() {
-        return environment.cluster().supportsRelease06();
+    public FeatureLevel getFeatureLevel() {
+        return environment.cluster().getFeatureLevel();
     }
 
     @Override

@@ -1,7 +1,6 @@
 package io.rondo.cql.request;
 
 import io.rondo.cql.CqlException;
-import io.rondo.cql.LegacyValidation;
 import io.rondo.cql.StoredValue;
 import io.rondo.cql.auth.Grant;
 import io.rondo.cql.plan.Plan;
@@ -17,7 +16,6 @@ import java.util.IdentityHashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -130,9 +128,8 @@ final class ResendLookup {
     private void tryNextCandidate() {
         while (candidates.hasNext() && !request.isCancelled()) {
             try {
-                LegacyValidation validation = new LegacyValidation();
                 var candidate = new StoredValue.Snapshot<>(schemaVersion, candidates.next());
-                if (validation.callInScope(() -> submitLookup(candidate, validation))) {
+                if (submitLookup(candidate)) {
                     return;
                 }
             } catch (CqlException e) {
@@ -142,7 +139,7 @@ final class ResendLookup {
         request.respondWithError(refusal);
     }
 
-    private boolean submitLookup(StoredValue.Snapshot<Schema> candidate, LegacyValidation validation) {
+    private boolean submitLookup(StoredValue.Snapshot<Schema> candidate) {
         IdentityHashMap<StatementSource, PlannedStatement> plans = new IdentityHashMap<>();
         List<PlannedStatement> statements = new ArrayList<>();
         for (StatementSource source : sources) {
@@ -168,16 +165,9 @@ final class ResendLookup {
                 schemaVersion,
                 values,
                 first == null ? List.of() : first.getPlanned().getResultColumns());
-        Supplier<@Nullable CqlException> legacyRefusal = () -> validation.hasAcceptedInput() ? refusal : null;
         return request.findDenial() == null
                 && plan instanceof CommandPlan command
-                && (request.isUpgradeComplete()
-                        ? command.lookUpOutcome(
-                                request,
-                                triedKeys,
-                                legacyRefusal,
-                                () -> request.runAtLowPriority(this::tryNextCandidate))
-                        : command.trySubmitRefusal(request, legacyRefusal));
+                && command.lookUpOutcome(request, triedKeys, () -> request.runAtLowPriority(this::tryNextCandidate));
     }
 
     private PlannedStatement planStatement(StatementSource source, StoredValue.Snapshot<Schema> candidate) {

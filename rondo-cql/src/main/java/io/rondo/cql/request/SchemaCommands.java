@@ -1,6 +1,5 @@
 package io.rondo.cql.request;
 
-import com.datastax.oss.protocol.internal.ProtocolConstants.SchemaChangeType;
 import com.datastax.oss.protocol.internal.response.event.SchemaChangeEvent;
 import com.datastax.oss.protocol.internal.response.result.SchemaChange;
 import io.rondo.cql.CqlException;
@@ -10,12 +9,9 @@ import io.rondo.cql.ddl.SchemaDiff;
 import io.rondo.cql.ddl.SchemaEditor;
 import io.rondo.cql.plan.Result;
 import io.rondo.cql.priority.Costs;
-import io.rondo.cql.schema.KeyHistory;
-import io.rondo.cql.schema.Keyspace;
 import io.rondo.cql.schema.Schema;
 import io.rondo.cql.schema.SchemaScope;
 import io.rondo.cql.syntax.QualifiedName;
-import io.rondo.cql.syntax.RoleStatement.Resource;
 import io.rondo.cql.syntax.SchemaStatement;
 import io.rondo.cql.syntax.Statement;
 import io.rondo.cql.system.SystemSchema;
@@ -45,21 +41,16 @@ final class SchemaCommands {
         startChange(request);
         List<String> warnings = new ArrayList<>();
         AccessControl accessControl = environment.accessControl();
-        boolean areGrantsAtomic = environment.cluster().supportsRelease06();
-        StoredValue.Guard guard =
-                areGrantsAtomic ? request.createMetadataGuard() : createGuard(request, statement, keyspace);
-        StoredValue.JointUpdate<Schema> grants = areGrantsAtomic && accessControl != null
-                ? new SchemaGrants(accessControl, request.getSession())
-                : _ -> null;
+        StoredValue.Guard guard = request.createMetadataGuard();
+        StoredValue.JointUpdate<Schema> grants =
+                accessControl != null ? new SchemaGrants(accessControl, request.getSession()) : _ -> null;
         var update = updateSchema(guard, grants, current -> {
             SchemaEditor editor = createEditor(request, current, keyspace);
-            editor.setSupportsRelease06(environment.cluster().supportsRelease06());
+            editor.setFeatureLevel(environment.cluster().getFeatureLevel());
             Schema changed = editor.apply(statement);
             warnings.clear();
             warnings.addAll(editor.getWarnings());
-            return hasKeyHistory(current)
-                    ? changed.withKeyChangeAfter(current, environment.clock().getLatestMicros() / 1000)
-                    : changed.withIdsOfRelease05(current);
+            return changed.withKeyChangeAfter(current, environment.clock().getLatestMicros() / 1000);
         });
         request.continueAfter(update, change -> {
             List<SchemaChangeEvent> events = SchemaDiff.compute(change.before(), change.after());
@@ -76,17 +67,10 @@ final class SchemaCommands {
                     .filter(candidate -> statement.getTarget().name().equals(candidate.object))
                     .findFirst()
                     .orElse(events.getFirst());
-            var grantReset = areGrantsAtomic
-                    ? CompletableFuture.completedFuture(true)
-                    : resetGrants(event, request.getSession()).handle((_, error) -> error == null);
-            request.continueAfter(grantReset, areGrantsReset -> {
-                if (!areGrantsReset) {
-                    warnings.add("The schema changed, but its permissions may not have; check them with LIST ALL");
-                }
-                SchemaChange response =
-                        new SchemaChange(event.changeType, event.target, event.keyspace, event.object, null);
-                awaitFence(request, change.after(), () -> request.respond(response, warnings));
-            });
+
+            SchemaChange response =
+                    new SchemaChange(event.changeType, event.target, event.keyspace, event.object, null);
+            awaitFence(request, change.after(), () -> request.respond(response, warnings));
         });
     }
 
@@ -119,7 +103,7 @@ final class SchemaCommands {
         return schema.version() > 0 && !schema.value().isRestoring();
     }
 
-    /** Bounds the inherited horizon of a schema that release 0.4.0 created, once no node runs that release. */
+    /** Bounds the inherited horizon of a schema that release 0.4.0 created. */
     CompletableFuture<?> recordUpgrade() {
         Schema schema = environment.schema().getSnapshot().value();
         return schema.equals(Schema.EMPTY) || applyUpgrade(schema).equals(schema)
@@ -155,59 +139,8 @@ final class SchemaCommands {
     }
 
     private Schema applyUpgrade(Schema schema) {
-        Schema upgraded = environment.cluster().isUpgradeComplete()
-                ? schema.withUpgradeCompleted(environment.clock().getLatestMicros())
-                : schema;
-        return hasKeyHistory(schema)
-                ? upgraded.withEarlierKeyChanges(environment.clock().getLatestMicros() / 1000)
-                : upgraded;
-    }
-
-    /** Another node may have learned first that all run release 0.6.0. */
-    private boolean hasKeyHistory(Schema schema) {
-        return environment.cluster().supportsRelease06() || !schema.keyHistory().equals(KeyHistory.EMPTY);
-    }
-
-    /** A second write replaces {@link SchemaGrants} until every node runs release 0.6.0. */
-    private CompletableFuture<?> resetGrants(SchemaChangeEvent event, Session session) {
-        AccessControl accessControl = environment.accessControl();
-        if (accessControl == null || !SchemaGrants.affectsGrants(event)) {
-            return CompletableFuture.completedFuture(true);
-        }
-        Resource resource = new Resource(event.keyspace, event.object);
-        return event.changeType.equals(SchemaChangeType.CREATED)
-                ? accessControl.grantToCreator(resource, session.getIdentity(accessControl))
-                : revokeOrphanedGrants(accessControl, resource);
-    }
-
-    /** A new keyspace or table must not inherit the grants that an interrupted {@code DROP} has left on its name. */
-    private StoredValue.Guard createGuard(Request request, SchemaStatement statement, @Nullable String keyspace) {
-        StoredValue.Guard guard = request.createMetadataGuard();
-        AccessControl accessControl = environment.accessControl();
-        boolean createsTable = statement instanceof SchemaStatement.CreateTable;
-        if (accessControl == null || !(createsTable || statement instanceof SchemaStatement.CreateKeyspace)) {
-            return guard;
-        }
-        QualifiedName target = statement.getTarget();
-        Resource resource = new Resource(
-                new SchemaScope(Schema.EMPTY, keyspace).getKeyspaceName(target), createsTable ? target.name() : null);
-        return (version, effect) -> {
-            CompletableFuture<Boolean> verdict = guard.checkAttempt(version, effect);
-            return effect == StoredValue.Effect.CHANGE
-                    ? verdict.thenCombine(
-                            revokeOrphanedGrants(accessControl, resource), (isPermitted, _) -> isPermitted)
-                    : verdict;
-        };
-    }
-
-    private CompletableFuture<?> revokeOrphanedGrants(AccessControl accessControl, Resource resource) {
-        return accessControl.revokeOrphanedGrants(
-                resource,
-                () -> environment.schema().refresh().thenApply(schema -> {
-                    Keyspace keyspace = schema.value().keyspaces().get(resource.keyspace());
-                    return keyspace != null
-                            && (resource.table() == null || keyspace.tables().containsKey(resource.table()));
-                }));
+        long nowMicros = environment.clock().getLatestMicros();
+        return schema.withUpgradeCompleted(nowMicros).withEarlierKeyChanges(nowMicros / 1000);
     }
 
     /** Also waits for the fence of an earlier statement, because this one may reuse the name that it dropped. */

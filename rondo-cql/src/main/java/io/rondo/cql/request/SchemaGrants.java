@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Resets the grants on a keyspace or table in the command that creates or drops it for {@code session}. */
 record SchemaGrants(AccessControl accessControl, Session session) implements StoredValue.JointUpdate<Schema> {
-    static boolean affectsGrants(SchemaChangeEvent event) {
+    private static boolean affectsGrants(SchemaChangeEvent event) {
         return !event.changeType.equals(SchemaChangeType.UPDATED) && !event.target.equals(SchemaChangeTarget.TYPE);
     }
 

@@ -115,18 +115,6 @@ public record Schema(
         return new Schema(keyspaces, nextTableId, history, version, inheritedHorizon, isRestoring, keyHistory);
     }
 
-    /** This schema, with the statement IDs that release 0.5.0 computes for the changes since {@code previous}. */
-    public Schema withIdsOfRelease05(Schema previous) {
-        return new Schema(
-                keyspaces,
-                nextTableId,
-                history.withCompatibleChangesOf(previous.history),
-                fenceVersion,
-                inheritedHorizon,
-                isRestoring,
-                keyHistory);
-    }
-
     /**
      * Records the definitions of {@code previous} that have lost a column, and {@code nowMillis} if a creation or a rename has given a
      * table another partition key than it once had.

@@ -152,16 +152,6 @@ public record SchemaHistory(BitSet redefinedNames, List<FormerColumn> formerColu
         return new SchemaHistory(filters, streamFormerColumns(retainedNames).toList());
     }
 
-    /** This history, in which the renames and widenings since {@code previous} change no statement ID. */
-    SchemaHistory withCompatibleChangesOf(SchemaHistory previous) {
-        Filter filter = Filter.COMPATIBLE_CHANGES;
-        BitSet filters = (BitSet) redefinedNames.clone();
-        for (int index = filter.offset; index < filter.offset + filter.bitCount; index++) {
-            filters.set(index, previous.redefinedNames.get(index));
-        }
-        return new SchemaHistory(filters, formerColumns);
-    }
-
     int countPinnedBytes(Map<String, Keyspace> keyspaces) {
         return streamFormerColumns(findPinnedNames(keyspaces))
                 .mapToInt(SchemaCodec::countBytes)

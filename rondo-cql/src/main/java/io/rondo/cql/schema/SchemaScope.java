@@ -28,7 +28,7 @@ public final class SchemaScope {
     private final Set<Integer> expandedTableIds = new HashSet<>();
     private final Map<Integer, Integer> sharedColumnCounts = new HashMap<>();
     private long derivedBytes;
-    private boolean mayHaveChangedEvaluation;
+    private @Nullable String newFeature;
     private boolean usesSessionKeyspace;
     private boolean mayHaveChangedSelectorType;
 
@@ -153,13 +153,13 @@ public final class SchemaScope {
         mayHaveChangedSelectorType = true;
     }
 
-    /** Records a term to which an earlier release may have given other bytes. */
-    public void recordChangedEvaluation() {
-        mayHaveChangedEvaluation = true;
+    /** Records that a write uses {@code featureName}, which {@link io.rondo.cql.Features} refuses during a rolling upgrade. */
+    public void recordNewFeature(String featureName) {
+        newFeature = featureName;
     }
 
-    public boolean mayHaveChangedEvaluation() {
-        return mayHaveChangedEvaluation;
+    public @Nullable String findNewFeature() {
+        return newFeature;
     }
 
     public boolean mayHaveChangedSelectorType() {

@@ -117,7 +117,7 @@ final class ScanReader implements Callback<List<ReadResult>> {
 
     /** The scan does not wait, and leaves to the sweep what it passes meanwhile. */
     private void reclaimExpiredRows(List<ReadResult> results) {
-        if (!isReclaiming && execution.isUpgradeComplete()) {
+        if (!isReclaiming) {
             isReclaiming = true;
             List<ReclaimCommand> commands = new ArrayList<>();
             for (int index = 0; index < results.size(); index++) {

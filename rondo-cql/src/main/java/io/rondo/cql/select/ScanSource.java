@@ -45,9 +45,7 @@ final class ScanSource {
     private final Clock clock;
     private final PeakBytes rowBytes;
     private final int tableId;
-    private final int group;
     private final boolean readsStaticRows;
-    private final boolean boundsReadAhead;
     private final long lastToken;
     private final byte[] end;
     private final List<Span> fetched = new ArrayList<>();
@@ -73,9 +71,7 @@ final class ScanSource {
         this.clock = execution.getClock();
         this.rowBytes = new PeakBytes(execution::addWorkingBytes);
         this.tableId = query.layout().table().id();
-        this.group = execution.isUpgradeComplete() ? tableId : Keys.NO_GROUP;
         this.readsStaticRows = query.readsStaticRow();
-        this.boundsReadAhead = execution.supportsRelease06();
         this.lastToken = tokens.last();
         end = Keys.getTokenEnd(tokens.last());
         position = Keys.getTokenStart(tokens.first());
@@ -132,11 +128,11 @@ final class ScanSource {
         byte[] start = position;
         for (int index = 0; index < readCount && Keys.ORDER.compare(start, end) < 0; index++) {
             long spanLastToken = Math.min(lastToken, ranges.getLastToken(ranges.getRange(Keys.getToken(start))));
-            fetched.add(new Span(start, Keys.getTokenEnd(spanLastToken), false, rowLimit, byteLimit, group));
+            fetched.add(new Span(start, Keys.getTokenEnd(spanLastToken), false, rowLimit, byteLimit, tableId));
             start = getStartAfter(spanLastToken);
         }
         List<Span> spans = List.copyOf(fetched);
-        int maxReadAheadBytes = boundsReadAhead ? byteLimit + MAX_READ_AHEAD_EXCESS_BYTES : Span.UNLIMITED;
+        int maxReadAheadBytes = byteLimit + MAX_READ_AHEAD_EXCESS_BYTES;
         ParallelReads.run(
                 spans.size(),
                 FETCH_BYTES,

@@ -155,7 +155,7 @@ final class SnapshotReader implements Callback<ReadResult> {
         } else if (page != null) {
             execution.complete(page);
             builder.release();
-            if (fetchCount > 1 && execution.isUpgradeComplete()) {
+            if (fetchCount > 1) {
                 List<ReclaimCommand> commands =
                         ExpiredRows.createCommands(fetchedSpans, result, ReclaimCommand.MIN_INTERVAL_ROWS, execution);
                 ExpiredRows.submitInTurn(execution.getDatabase(), commands.iterator(), _ -> {});
@@ -191,7 +191,7 @@ final class SnapshotReader implements Callback<ReadResult> {
 
     /** Deleting a long run of expired rows takes the place of higher limits once those cannot rise. */
     private void reclaimAndFetch(ReadResult result) {
-        List<ReclaimCommand> commands = reclaimCount < MAX_RECLAIM_COUNT && execution.isUpgradeComplete()
+        List<ReclaimCommand> commands = reclaimCount < MAX_RECLAIM_COUNT
                 ? ExpiredRows.createCommands(fetchedSpans, result, MIN_RECLAIMED_ROWS, execution)
                 : List.of();
         deferredCommands = canDeferDeletions(result) ? commands : List.of();
@@ -294,8 +294,7 @@ final class SnapshotReader implements Callback<ReadResult> {
         if (!ConsistentReads.isSingleToken(fetchedSpans) && (hasManySpans || hasLargeRows || query.state() != null)) {
             new SpanPrefix(execution.getDatabase(), fetchedSpans, maxFetchBytes, Callbacks.then(this, this::readPrefix))
                     .measureTokens(hasLargeRows ? FIRST_LARGE_TOKEN_COUNT : MAX_SMALL_FETCH_SPANS);
-        } else if (hasManySpans && !execution.supportsRelease06()) {
-            InputSizeCheck.run(execution, fetchedSpans, this::readSpans);
+
         } else {
             readSpans();
         }
@@ -335,10 +334,10 @@ final class SnapshotReader implements Callback<ReadResult> {
             execution.getDatabase().read(fetchedSpans, this);
         } else if (ConsistentReads.isSingleToken(fetchedSpans)) {
             readToken();
-        } else if (isSmallFetch() || !execution.isUpgradeComplete()) {
+        } else if (isSmallFetch()) {
             // That takes one round trip, and a small result delays no other transaction.
             ConsistentReads.readByCommand(
-                    new BoundedDatabase(execution.getDatabase(), execution::supportsRelease06, MAX_UNRESERVED_BYTES),
+                    new BoundedDatabase(execution.getDatabase(), MAX_UNRESERVED_BYTES),
                     execution.getClock(),
                     fetchedSpans,
                     this);

@@ -3,6 +3,7 @@ package io.rondo.cql.system;
 import io.rondo.cql.ddl.Replication;
 import io.rondo.protocol.api.WriteOrigin;
 import io.rondo.protocol.api.WriteOrigin.ResponseStatus;
+import io.rondo.protocol.ring.FeatureLevel;
 import io.rondo.protocol.ring.Ranges;
 import java.net.InetSocketAddress;
 import java.util.List;
@@ -70,11 +71,7 @@ public interface ClusterView {
         return true;
     }
 
-    /** Whether no member runs release 0.4.0, so that commands may use what only later releases can execute. */
-    boolean isUpgradeComplete();
-
-    /** Whether every member runs release 0.6.0 or later. */
-    boolean supportsRelease06();
+    FeatureLevel getFeatureLevel();
 
     /** Why this node refuses to read and write rows for clients, or null if it does not. */
     default @Nullable String findImpairment() {

@@ -12,7 +12,6 @@ import static io.rondo.cql.type.NativeType.TEXT;
 import static io.rondo.cql.type.NativeType.TIMESTAMP;
 import static io.rondo.cql.type.NativeType.TIMEUUID;
 
-import io.rondo.cql.LegacyEvaluation;
 import io.rondo.cql.type.DataType;
 import io.rondo.cql.type.Literals;
 import io.rondo.cql.type.NativeType;
@@ -37,8 +36,7 @@ public final class Conversions {
                     case BLOB -> true;
                     case TEXT -> source == ASCII;
                     case UUID -> source == TIMEUUID;
-                    case VARINT ->
-                        source == INT || source == BIGINT || (source == TIMESTAMP && !LegacyEvaluation.isAnyActive());
+                    case VARINT -> source == INT || source == BIGINT || source == TIMESTAMP;
                     case BIGINT -> source == TIMESTAMP || source == COUNTER;
                     case COUNTER, TIMESTAMP, TIME -> source == BIGINT;
                     case DATE -> source == INT;

@@ -4,7 +4,6 @@ import static io.rondo.cql.CqlException.invalid;
 import static io.rondo.cql.CqlException.unsupported;
 
 import io.rondo.cql.CqlException;
-import io.rondo.cql.LegacyValidation;
 import io.rondo.cql.Murmur3Partitioner;
 import io.rondo.cql.UnknownNameException;
 import io.rondo.cql.row.Cell;
@@ -18,7 +17,6 @@ import io.rondo.cql.type.Json;
 import io.rondo.cql.type.ListType;
 import io.rondo.cql.type.Literals;
 import io.rondo.cql.type.MapType;
-import io.rondo.cql.type.NanValues;
 import io.rondo.cql.type.NativeType;
 import io.rondo.cql.type.SetType;
 import io.rondo.cql.type.Values;
@@ -95,9 +93,6 @@ final class FunctionCalls {
                     throw invalid("from_json is only allowed where the type of its result is known");
                 }
                 DataType type = hint;
-                if (NanValues.mayContainNan(type)) {
-                    compiler.getSchema().recordChangedEvaluation();
-                }
                 yield compileTypedArgument(NativeType.TEXT).map(type, json -> parseJson(type, json));
             }
             case "count", "countrows", "min", "max", "sum", "avg" -> compileAggregate();
@@ -128,9 +123,7 @@ final class FunctionCalls {
 
     private Term compileInstantFunction(NativeType type, LongFunction<byte[]> ofUnixMillis) {
         checkArgumentCount(1);
-        if (type != NativeType.TIMEUUID
-                && call.arguments().getFirst() instanceof Expression.Marker
-                && !LegacyValidation.tryAcceptInput()) {
+        if (type != NativeType.TIMEUUID && call.arguments().getFirst() instanceof Expression.Marker) {
             throw invalid("The call of %s with a marker is ambiguous; add a type hint such as (timestamp) ?"
                     .formatted(call.function()));
         }
@@ -157,7 +150,7 @@ final class FunctionCalls {
                 if (value == null) {
                     return null;
                 }
-                if (value.length > Limits.MAX_KEY_BYTES && !LegacyValidation.tryAcceptInput()) {
+                if (value.length > Limits.MAX_KEY_BYTES) {
                     Limits.check("length of the partition key", value.length, Limits.MAX_KEY_BYTES);
                 }
                 values.add(value);
@@ -257,9 +250,6 @@ final class FunctionCalls {
         Term argument = call.arguments().getFirst() instanceof Expression.Literal
                 ? compileTypedArgument(NativeType.COUNTER)
                 : compileArgument(NativeType.COUNTER);
-        if (argument.type() != NativeType.COUNTER && LegacyValidation.tryAcceptInput()) {
-            return compileTypedArgument(NativeType.COUNTER);
-        }
         checkArgumentType(argument, argument.type() == NativeType.COUNTER);
         return argument;
     }
@@ -271,7 +261,7 @@ final class FunctionCalls {
 
     private Term compileTypedArgument(DataType type) {
         checkArgumentCount(1);
-        return compiler.compileExplicitlyTyped(call.arguments().getFirst(), getArgumentName(0), type);
+        return compiler.compile(call.arguments().getFirst(), getArgumentName(0), type);
     }
 
     private String getArgumentName(int index) {

@@ -2,7 +2,6 @@ package io.rondo.cql.term;
 
 import static io.rondo.cql.CqlException.invalid;
 
-import io.rondo.cql.LegacyEvaluation;
 import io.rondo.cql.bytes.Writers;
 import io.rondo.cql.syntax.Expression;
 import io.rondo.cql.type.CollectionType;
@@ -39,11 +38,7 @@ final class Operators {
         String function = "(system._" + FUNCTION_NAMES.get("+-*/%".indexOf(operator)) + ")";
         String leftName = "arg0" + function;
         String rightName = "arg1" + function;
-        if (hint instanceof NativeType type
-                && type.isNumeric()
-                && !compiler.compilesSelectors()
-                && !LegacyEvaluation.RELEASE_04.isActive()) {
-            compiler.getSchema().recordChangedEvaluation();
+        if (hint instanceof NativeType type && type.isNumeric() && !compiler.compilesSelectors()) {
             left = compileNumericValue(compiler, arithmetic.left(), leftName, type);
             right = compileNumericValue(compiler, arithmetic.right(), rightName, type);
         } else if (isFlexible(arithmetic.left()) && !isFlexible(arithmetic.right())) {
@@ -96,12 +91,6 @@ final class Operators {
 
     /** Compiles a value for a receiver of the numeric {@code type}, which literals take also in parentheses and negations. */
     static Term compileNumericValue(TermCompiler compiler, Expression value, String name, NativeType type) {
-        if (LegacyEvaluation.isAnyActive()) {
-            return compileFlexible(compiler, value, name, type, true);
-        }
-        if (value instanceof Expression.Tuple || value instanceof Expression.Negation) {
-            compiler.getSchema().recordChangedEvaluation();
-        }
         return switch (value) {
             case Expression.Tuple tuple
             when tuple.elements().size() == 1 ->

@@ -3,7 +3,6 @@ package io.rondo.cql.term;
 import static io.rondo.cql.CqlException.invalid;
 
 import io.rondo.cql.CqlException;
-import io.rondo.cql.LegacyEvaluation;
 import io.rondo.cql.row.Limits;
 import io.rondo.cql.row.TableLayout;
 import io.rondo.cql.schema.Column;
@@ -79,10 +78,7 @@ public final class TermCompiler {
             case Expression.ListLiteral _, Expression.SetLiteral _, Expression.MapLiteral _, Expression.Tuple _ ->
                 CompositeLiterals.compile(this, expression, name, type);
             default -> {
-                Term term = type instanceof NativeType scalar
-                                && scalar.isNumeric()
-                                && !compilesSelectors()
-                                && !LegacyEvaluation.isAnyActive()
+                Term term = type instanceof NativeType scalar && scalar.isNumeric() && !compilesSelectors()
                         ? Operators.compileNumericValue(this, expression, name, scalar)
                         : compileInferred(expression, name, type);
                 if (!Conversions.isAssignable(term.type(), type)) {
@@ -102,13 +98,10 @@ public final class TermCompiler {
                 NativeType type = Literals.getDefaultType(literal);
                 if (type == NativeType.DECIMAL && compilesSelectors()) {
                     getSchema().recordChangedSelectorType();
-                } else if (type == NativeType.DECIMAL) {
-                    getSchema().recordChangedEvaluation();
                 }
                 yield compile(literal, name, type);
             }
-            case Expression.TypeHint typeHint ->
-                compileExplicitlyTyped(typeHint.operand(), name, resolveType(typeHint.type()));
+            case Expression.TypeHint typeHint -> compile(typeHint.operand(), name, resolveType(typeHint.type()));
             case Expression.Cast cast ->
                 Conversions.cast(compileInferred(cast.operand(), name, null), resolveType(cast.type()));
             case Expression.Call call -> FunctionCalls.compile(this, call, hint);
@@ -125,14 +118,6 @@ public final class TermCompiler {
             case Expression.Null _, Expression.Marker _ ->
                 throw invalid("Cannot infer the type of a value in " + name + "; add a type hint such as (int) ?");
         };
-    }
-
-    /** As {@link #compile}, for the {@code type} of a hint or parameter, which the table need not have. */
-    Term compileExplicitlyTyped(Expression expression, String name, DataType type) {
-        if (type.acceptsNewInput()) {
-            getSchema().recordChangedEvaluation();
-        }
-        return compile(expression, name, type);
     }
 
     /** Gives a marker or null the type {@code hint}, if there is one, and infers the type of anything else. */

@@ -38,14 +38,6 @@ public sealed interface DataType permits NativeType, CollectionType, StructType 
         return predicate.test(this) || getSubtypes().stream().anyMatch(subtype -> subtype.contains(predicate));
     }
 
-    /** Whether a literal or value of this type may be one that releases before 0.6.0 refuse. */
-    default boolean acceptsNewInput() {
-        return contains(type -> type == NativeType.TIME
-                || type == NativeType.DATE
-                || type == NativeType.VARINT
-                || (type instanceof StructType struct && struct.fieldTypes().contains(NativeType.TIMESTAMP)));
-    }
-
     /** The number of types in this one, itself included, counting each use of a user-defined type in full. */
     default long countComponents() {
         List<DataType> subtypes = getSubtypes();

@@ -7,7 +7,6 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import io.rondo.cql.CqlException;
-import io.rondo.cql.LegacyEvaluation;
 import io.rondo.cql.UnknownNameException;
 import io.rondo.cql.priority.LowPriorityThread;
 import java.io.IOException;
@@ -84,7 +83,6 @@ public final class Json {
         checkShape(isNumber && (scalar.isNumeric() || scalar == NativeType.TIMESTAMP), type, parser);
         // BigDecimal has no negative zero.
         boolean isFloatingPoint = parser.hasToken(JsonToken.VALUE_NUMBER_FLOAT)
-                && !LegacyEvaluation.isAnyActive()
                 && (scalar == NativeType.FLOAT || scalar == NativeType.DOUBLE);
         return convertString(
                 type,

@@ -2,8 +2,6 @@ package io.rondo.cql.type;
 
 import static io.rondo.cql.CqlException.invalid;
 
-import io.rondo.cql.LegacyEvaluation;
-import io.rondo.cql.LegacyValidation;
 import io.rondo.cql.syntax.Expression.Literal;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -70,7 +68,7 @@ public final class Literals {
                         && BigDecimal.valueOf(rounded)
                                         .compareTo(Values.toDecimal(parse(NativeType.DECIMAL, literal.text())))
                                 != 0;
-                yield losesDigits && !LegacyEvaluation.isAnyActive() ? NativeType.DECIMAL : NativeType.DOUBLE;
+                yield losesDigits ? NativeType.DECIMAL : NativeType.DOUBLE;
             }
             case BOOLEAN -> NativeType.BOOLEAN;
             case UUID -> NativeType.UUID;
@@ -146,7 +144,7 @@ public final class Literals {
     /** {@link UUID#fromString} alone pads groups that are too short. */
     private static UUID parseUuid(String text) {
         UUID uuid = UUID.fromString(text);
-        if (!uuid.toString().equalsIgnoreCase(text) && !LegacyValidation.tryAcceptInput()) {
+        if (!uuid.toString().equalsIgnoreCase(text)) {
             throw new IllegalArgumentException(text);
         }
         return uuid;
@@ -161,20 +159,16 @@ public final class Literals {
 
     /** Refuses a year of fewer than four digits, as Cassandra does: 15-01-27 is not meant to be in the year 15. */
     private static LocalDate parseDate(String text) {
-        if (SHORT_YEAR.matcher(text).lookingAt() && !LegacyValidation.tryAcceptInput()) {
+        if (SHORT_YEAR.matcher(text).lookingAt()) {
             throw new IllegalArgumentException(text);
         }
-        return text.startsWith("+") && !LegacyEvaluation.isAnyActive()
-                ? LocalDate.parse(text)
-                : LocalDate.parse(text, DATE);
+        return text.startsWith("+") ? LocalDate.parse(text) : LocalDate.parse(text, DATE);
     }
 
     private static LocalTime parseTime(String text) {
         boolean hasSeconds = text.indexOf(':') != text.lastIndexOf(':');
         return LocalTime.parse(
-                hasSeconds && !LegacyEvaluation.isAnyActive()
-                        ? SINGLE_DIGIT_TIME_FIELD.matcher(text).replaceAll("0")
-                        : text);
+                hasSeconds ? SINGLE_DIGIT_TIME_FIELD.matcher(text).replaceAll("0") : text);
     }
 
     /** A timestamp without a zone is in UTC, so that it means the same on every node. */

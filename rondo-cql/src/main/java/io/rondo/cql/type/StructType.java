@@ -2,7 +2,6 @@ package io.rondo.cql.type;
 
 import static io.rondo.cql.CqlException.invalid;
 
-import io.rondo.cql.LegacyEvaluation;
 import io.rondo.cql.UnknownNameException;
 import io.rondo.cql.bytes.Writers;
 import io.rondo.protocol.bytes.ByteReader;
@@ -77,8 +76,7 @@ public sealed interface StructType extends DataType permits TupleType, UserType 
             byte[] field = fields.get(index);
             if (field != null) {
                 DataType type = getFieldType(index);
-                boolean isRefusedIfEmpty = field.length == 0 && LegacyEvaluation.isAnyActive();
-                fields.set(index, isRefusedIfEmpty ? type.normalize(field) : type.normalizeNullable(field));
+                fields.set(index, type.normalizeNullable(field));
                 isChanged |= !Arrays.equals(field, fields.get(index));
             }
         }

@@ -1,7 +1,7 @@
 package io.rondo.cql.write;
 
 import io.rondo.cql.CqlException;
-import io.rondo.cql.LegacyValidation;
+import io.rondo.cql.Features;
 import io.rondo.cql.command.CommandResult;
 import io.rondo.cql.command.OutcomeLookup;
 import io.rondo.cql.command.RequestId;
@@ -22,7 +22,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -35,7 +34,6 @@ public abstract sealed class CommandPlan implements Plan permits WritePlan, Tran
 
     private volatile byte @Nullable [] encodedDefinitions;
     private volatile @Nullable List<CommandPlan> formerPlans;
-    private volatile @Nullable List<LegacyKeyLookup.LegacyPlan> legacyPlans;
 
     abstract Submitter getSubmitter();
 
@@ -51,6 +49,10 @@ public abstract sealed class CommandPlan implements Plan permits WritePlan, Tran
 
     @Override
     public final void execute(Execution execution) {
+        String newFeature = getSource().newFeature();
+        if (newFeature != null) {
+            Features.checkAvailable(execution.getFeatureLevel(), newFeature);
+        }
         VolatileValues volatileValues = new VolatileValues(List.of());
         BoundWrite bound = bindOrReport(execution, volatileValues);
         if (bound.tokens().length == 0) {
@@ -59,13 +61,10 @@ public abstract sealed class CommandPlan implements Plan permits WritePlan, Tran
             return;
         }
         RequestId requestId = getSubmitter().bindRequestId(execution);
-        if (requestId != null && !execution.supportsRelease06() && LegacyInputCheck.mayHaveNewInput(getSource())) {
-            LegacyInputCheck.checkInput(execution, getLegacyPlans());
-        }
-        byte[] context = requestId != null && returnsRows() && execution.supportsRelease06()
+        byte[] context = requestId != null && returnsRows()
                 ? new ResultContext(getEncodedDefinitions(), volatileValues.getValues()).encode()
                 : null;
-        Runnable directSubmission = () -> getSubmitter()
+        Runnable submission = () -> getSubmitter()
                 .submit(
                         execution,
                         requestId,
@@ -75,9 +74,7 @@ public abstract sealed class CommandPlan implements Plan permits WritePlan, Tran
                         result -> result.context() == null || Arrays.equals(result.context(), context)
                                 ? bound.formatter().apply(result)
                                 : formatFirstAnswer(execution, result));
-        Runnable submission = requestId != null && getSource().mayHaveChangedEvaluation()
-                ? new LegacyKeyLookup(execution, getLegacyPlans(), bound.tokens(), directSubmission)::lookUpNext
-                : directSubmission;
+
         if (requestId != null
                 && FormerKeyLookup.mayPrecedeKeyChange(requestId, execution)
                 && !getFormerPlans(execution.getSchema()).isEmpty()) {
@@ -92,14 +89,10 @@ public abstract sealed class CommandPlan implements Plan permits WritePlan, Tran
      * its retention. The request is never applied.
      *
      * @param triedKeys those of the earlier lookups for {@code execution}, to which this one is added
-     * @param legacyRefusal gives the error of the request once it has needed {@link LegacyValidation}, and otherwise null
      * @return false if there is nothing new to look up; {@code onAbsent} then does not run
      */
-    public final boolean lookUpOutcome(
-            Execution execution,
-            Set<LookupKey> triedKeys,
-            Supplier<@Nullable CqlException> legacyRefusal,
-            Runnable onAbsent) {
+    public final boolean lookUpOutcome(Execution execution, Set<LookupKey> triedKeys, Runnable onAbsent) {
+
         RequestId requestId = getSubmitter().bindRequestId(execution);
         if (requestId == null) {
             return false;
@@ -121,33 +114,7 @@ public abstract sealed class CommandPlan implements Plan permits WritePlan, Tran
             }
         };
         new OutcomeLookup(requestId, callback, checkedOnAbsent)
-                .submit(
-                        execution,
-                        key.token(),
-                        getSubmitter().createFingerprint(execution),
-                        bindError == null ? legacyRefusal.get() : bindError);
-        return true;
-    }
-
-    /**
-     * Replaces {@link #lookUpOutcome} beside nodes of release 0.4.0, which lack its command. Repeats a stored outcome too, but otherwise
-     * stores the error of {@code legacyRefusal}. Returns false if nothing was submitted.
-     */
-    public final boolean trySubmitRefusal(Execution execution, Supplier<@Nullable CqlException> legacyRefusal) {
-        RequestId requestId = getSubmitter().bindRequestId(execution);
-        long[] tokens = bindOrReport(execution, new VolatileValues(List.of())).tokens();
-        CqlException refusal = legacyRefusal.get();
-        if (requestId == null || tokens.length == 0 || refusal == null) {
-            return false;
-        }
-        getSubmitter()
-                .submit(
-                        execution,
-                        requestId,
-                        tokens,
-                        WriteProgram.ofBindError(refusal),
-                        false,
-                        result -> formatFirstAnswer(execution, result));
+                .submit(execution, key.token(), getSubmitter().createFingerprint(execution), bindError);
         return true;
     }
 
@@ -203,10 +170,9 @@ public abstract sealed class CommandPlan implements Plan permits WritePlan, Tran
         ResultContext context = result.context() == null ? null : ResultContext.decode(result.context());
         CommandPlan plan = context == null ? this : getSource().planner().apply(context.decodeSchema());
         VolatileValues volatileValues = new VolatileValues(context == null ? List.of() : context.volatileValues());
-        Result answer = new LegacyValidation()
-                .callInScope(() -> plan.bind(execution, ProgramBuilder.take(execution), volatileValues)
-                        .formatter()
-                        .apply(result));
+        Result answer = plan.bind(execution, ProgramBuilder.take(execution), volatileValues)
+                .formatter()
+                .apply(result);
         List<ColumnSpec> preparedColumns = execution.getPreparedColumns();
         return answer instanceof Result.Rows rows && !preparedColumns.isEmpty()
                 ? rows.projectColumns(preparedColumns, plan.findPrimaryKeyNames(), findPrimaryKeyNames())
@@ -226,15 +192,6 @@ public abstract sealed class CommandPlan implements Plan permits WritePlan, Tran
         if (plans == null) {
             plans = FormerKeyLookup.planUnderFormerKeys(getSource(), schema);
             formerPlans = plans;
-        }
-        return plans;
-    }
-
-    private List<LegacyKeyLookup.LegacyPlan> getLegacyPlans() {
-        List<LegacyKeyLookup.LegacyPlan> plans = legacyPlans;
-        if (plans == null) {
-            plans = LegacyKeyLookup.planInEarlierReleases(getSource());
-            legacyPlans = plans;
         }
         return plans;
     }

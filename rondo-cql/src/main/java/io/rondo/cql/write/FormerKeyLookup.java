@@ -29,12 +29,10 @@ final class FormerKeyLookup {
         this.submission = submission;
     }
 
-    /** An ID is refused if it is further than its retention in the future. Release 0.4.0 has no command for a lookup. */
+    /** An ID is refused if it is further than its retention in the future.  */
     static boolean mayPrecedeKeyChange(RequestId id, Execution execution) {
         long changeMillis = execution.getSchema().keyHistory().changeMillis();
-        return changeMillis == 0
-                ? execution.isUpgradeComplete()
-                : id.getMillis() <= changeMillis + RequestId.RETENTION_MILLIS;
+        return changeMillis == 0 || id.getMillis() <= changeMillis + RequestId.RETENTION_MILLIS;
     }
 
     /** The plans of {@code source} under the earlier definitions for which it is valid. Empty unless a partition key has changed. */
@@ -85,7 +83,7 @@ final class FormerKeyLookup {
     }
 
     private void lookUpNext() {
-        if (!remainingPlans.remove().lookUpOutcome(execution, triedKeys, () -> null, this::onAbsent)) {
+        if (!remainingPlans.remove().lookUpOutcome(execution, triedKeys, this::onAbsent)) {
             onAbsent();
         }
     }

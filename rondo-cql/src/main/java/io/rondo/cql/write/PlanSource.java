@@ -7,6 +7,7 @@ import io.rondo.cql.term.StatementScope;
 import io.rondo.cql.type.UserType;
 import java.util.Collection;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The definitions from which a plan was made.
@@ -16,7 +17,7 @@ import java.util.function.Function;
 record PlanSource(
         Collection<Table> tables,
         Collection<UserType> types,
-        boolean mayHaveChangedEvaluation,
+        @Nullable String newFeature,
         Function<Schema, CommandPlan> planner) {
     /** Call once the statement is compiled. Keeps no reference to the schema of {@code scope}, because plans are cached. */
     static PlanSource capture(StatementScope scope, Function<StatementScope, CommandPlan> planner) {
@@ -25,7 +26,7 @@ record PlanSource(
         return new PlanSource(
                 scope.getSchema().getUsedTables(),
                 scope.getSchema().getUsedTypes(),
-                scope.getSchema().mayHaveChangedEvaluation(),
+                scope.getSchema().findNewFeature(),
                 schema -> planner.apply(new StatementScope(new SchemaScope(schema, keyspace), markerCount)));
     }
 }

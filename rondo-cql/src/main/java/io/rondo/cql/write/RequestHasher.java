@@ -25,8 +25,8 @@ record RequestHasher(List<StatementHash> statementHashes, List<ColumnSpec> varia
     private static final int UNSET_TAG = -2;
     private static final int COMPOSITE_TAG = -3;
 
-    Fingerprint createFingerprint(byte[] @Nullable [] values, boolean hasDigest) {
-        return new Fingerprint(computeLegacyHash(values), hasDigest ? computeDigest(values) : null);
+    Fingerprint createFingerprint(byte[] @Nullable [] values) {
+        return new Fingerprint(computeLegacyHash(values), computeDigest(values));
     }
 
     private long computeLegacyHash(byte[] @Nullable [] values) {

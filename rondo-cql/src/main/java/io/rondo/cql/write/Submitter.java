@@ -3,7 +3,6 @@ package io.rondo.cql.write;
 import static io.rondo.cql.CqlException.invalid;
 
 import io.rondo.cql.CqlException;
-import io.rondo.cql.command.Check;
 import io.rondo.cql.command.CommandResult;
 import io.rondo.cql.command.Fingerprint;
 import io.rondo.cql.command.GuardedSubmission;
@@ -79,7 +78,7 @@ final class Submitter {
             Execution execution,
             @Nullable RequestId requestId,
             long[] tokens,
-            WriteProgram boundProgram,
+            WriteProgram program,
             boolean hasVolatileValue,
             Function<CommandResult, Result> formatter) {
         execution.checkStatusToken(tokens);
@@ -96,7 +95,6 @@ final class Submitter {
                     "REQUEST_ID cannot be computed from now(), uuid() or the current time, because a resend would have"
                             + " another ID; bind a time-based UUID instead");
         }
-        WriteProgram program = execution.isUpgradeComplete() ? boundProgram : restrictToRelease04(boundProgram);
         long knownNanos = Costs.estimateWrite(tokens.length, program.countRows(), countBytes(execution.getValues()));
         ResultCallback callback = new ResultCallback(execution, CqlException::ofWriteFailure, formatter);
         callback.setResultContext(program.resultContext());
@@ -137,20 +135,7 @@ final class Submitter {
     }
 
     Fingerprint createFingerprint(Execution execution) {
-        return hasher.createFingerprint(execution.getValues(), execution.supportsRelease06());
-    }
-
-    /** The refusal is a bind error, because a coordinator of release 0.4.0 may have run the request, whose outcome then stands. */
-    private static WriteProgram restrictToRelease04(WriteProgram program) {
-        for (Check check : program.checks()) {
-            if (check.mutationCount() > 0 && program.bindError() == null) {
-                return WriteProgram.ofBindError(invalid("Statement " + check.statementIndex()
-                        + " tests and changes a number that an earlier statement writes, "
-                        + "which is refused until the upgrade of every node from release 0.4.0 is complete; "
-                        + "then send it with a new request ID"));
-            }
-        }
-        return program;
+        return hasher.createFingerprint(execution.getValues());
     }
 
     private static long countBytes(byte[] @Nullable [] values) {
@@ -173,7 +158,7 @@ final class Submitter {
         // Each copy of a request generates another ID, so a receipt replaces it.
         boolean isIdGenerated = findIdSource(execution) == IdSource.GENERATED;
         boolean needsReceipt = isIdGenerated || (requestId == null && (canOverwrite || execution.resendsAnyWrite()));
-        StampedFrame frame = needsReceipt && execution.supportsRelease06() ? execution.stampFrame() : null;
+        StampedFrame frame = needsReceipt ? execution.stampFrame() : null;
         if (frame != null) {
             new StampedSubmission(
                             execution,
@@ -217,10 +202,8 @@ final class Submitter {
             WriteProgram program,
             ResultCallback callback) {
 
-        boolean isUpgraded = execution.supportsRelease06();
-        Fingerprint fingerprint =
-                guard == null ? Fingerprint.NONE : hasher.createFingerprint(execution.getValues(), isUpgraded);
-        return WriteCommand.create(tokens, guard, fingerprint, program, execution.getSchemaVersion(), isUpgraded)
+        Fingerprint fingerprint = guard == null ? Fingerprint.NONE : hasher.createFingerprint(execution.getValues());
+        return WriteCommand.create(tokens, guard, fingerprint, program, execution.getSchemaVersion())
                 .reportCostTo(callback);
     }
 

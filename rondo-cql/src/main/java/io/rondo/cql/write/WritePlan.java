@@ -92,7 +92,11 @@ public final class WritePlan extends CommandPlan {
         return new PlanSource(
                 sources.stream().flatMap(source -> source.tables().stream()).toList(),
                 sources.stream().flatMap(source -> source.types().stream()).toList(),
-                sources.stream().anyMatch(PlanSource::mayHaveChangedEvaluation),
+                sources.stream()
+                        .map(PlanSource::newFeature)
+                        .filter(Objects::nonNull)
+                        .findFirst()
+                        .orElse(null),
                 schema -> {
                     Map<WritePlan, WritePlan> replanned = new HashMap<>();
                     return combine(

@@ -14,7 +14,6 @@ import io.rondo.cql.syntax.Relation;
 import io.rondo.cql.term.Bindings;
 import io.rondo.cql.term.Term;
 import io.rondo.cql.term.TermCompiler;
-import io.rondo.cql.type.NanValues;
 import io.rondo.cql.type.NativeType;
 import io.rondo.cql.where.WhereClause;
 import java.util.ArrayList;
@@ -125,9 +124,6 @@ final class WriteStatementCompiler {
 
     private WhereClause compileInsertJson(DataStatement.InsertJson insert) {
         JsonColumns columns = JsonColumns.of(layout);
-        if (layout.partitionKey().stream().map(Column::type).anyMatch(NanValues::mayContainNan)) {
-            compiler.getSchema().recordChangedEvaluation();
-        }
         compiler.getSchema().addSharedTable(layout.table());
         Term json = compiler.compile(insert.json(), "[json]", NativeType.TEXT);
         byte[] omitted = insert.isDefaultUnset() ? Execution.UNSET : null;

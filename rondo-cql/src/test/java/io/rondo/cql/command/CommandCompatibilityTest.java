@@ -6,6 +6,7 @@ import io.rondo.cql.CqlException;
 import io.rondo.cql.testing.TestSession;
 import io.rondo.protocol.api.Command;
 import io.rondo.protocol.api.MapWorkspace;
+import io.rondo.protocol.ring.FeatureLevel;
 import io.rondo.protocol.row.Keys;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -18,10 +19,10 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 
-/** Any replica may execute a command, so its encoding, its result and its rows must equal those of release 0.4.0. */
+/** Any replica may execute a command, so its encoding, its result and its rows must equal those of release 0.6.0. */
 class CommandCompatibilityTest {
-    /** Computed by this test with the classes of release 0.4.0. */
-    private static final String EXPECTED_DIGEST = "8dd42a5f20ec3b85484b7216148b06e8570343903a4d5feb4e49891d9ae80d32";
+    /** Computed by this test with the classes of release 0.6.0. */
+    private static final String EXPECTED_DIGEST = "9c36b654310f5df68912a1dc31e3653093e313f50f061e7cf9541cf270cfa715";
 
     /** Each # is a digit from 0 to 3. */
     private static final List<String> STATEMENTS = List.of(
@@ -47,7 +48,7 @@ class CommandCompatibilityTest {
         TestSession session = new TestSession(
                 "CREATE TYPE pair (a int, b int)",
                 "CREATE TABLE t (k int, c decimal, s int STATIC, n bigint, v text, l list<int>, m map<int, int>, u pair, PRIMARY KEY (k, c))");
-        session.setUpgradeComplete(false);
+        session.setFeatureLevel(FeatureLevel.PREVIOUS);
         long timestampMicros = session.getDatabase().getClusterMicros();
         runRandomBatches(session);
         for (Command command : session.getDatabase().getCommands()) {

@@ -7,6 +7,7 @@ import io.rondo.cql.row.Limits;
 import io.rondo.cql.testing.TestSession;
 import io.rondo.cql.type.Values;
 import io.rondo.protocol.api.Failure;
+import io.rondo.protocol.ring.FeatureLevel;
 import io.rondo.testing.KnownBug;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -59,17 +60,6 @@ final class InputSizeCheckTest {
     }
 
     @Test
-    void fewLargeRowsAreMeasuredWhileEarlierReleasesRun() {
-        writeRowsAboveTheInputLimit();
-        session.setSupportsRelease06(false);
-        session.getDatabase().getCommands().clear();
-        session.assertInvalid(
-                "UPDATE documents SET flag = 1 WHERE id IN " + formatKeys(LARGE_ROW_COUNT), "that the request names");
-        assertThat(session.getDatabase().getCommands()).isEmpty();
-        assertThat(session.getDatabase().getReadCount()).isLessThan(LARGE_ROW_COUNT);
-    }
-
-    @Test
     void fewRowsAreMeasuredOnceTheCoordinatorHasSeenThatTheyAreLarge() {
         String update = "UPDATE documents SET flag = 1 WHERE id IN " + formatKeys(LARGE_ROW_COUNT);
         writeRowsAboveTheInputLimit();
@@ -99,9 +89,8 @@ final class InputSizeCheckTest {
     void unmeasuredWriteHasAnInputLimit() {
         assertThat(getInputLimitOfAWrite()).isEqualTo(Limits.MAX_INPUT_BYTES);
 
-        session.setSupportsRelease06(false);
-        long limitDuringUpgrade = getInputLimitOfAWrite();
-        KnownBug.expectFailure("K8", () -> assertThat(limitDuringUpgrade).isEqualTo(Limits.MAX_INPUT_BYTES));
+        session.setFeatureLevel(FeatureLevel.PREVIOUS);
+        assertThat(getInputLimitOfAWrite()).isEqualTo(Limits.MAX_INPUT_BYTES);
     }
 
     @Test

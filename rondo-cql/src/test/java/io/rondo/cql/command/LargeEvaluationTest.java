@@ -29,10 +29,8 @@ final class LargeEvaluationTest {
             new TestSession("CREATE TABLE t (k int, c int, n int, b blob, l list<int>, s set<int>, "
                     + "m map<int, int>, f frozen<map<int, int>>, blobs list<blob>, d decimal, PRIMARY KEY (k, c))");
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void copyOfACollectionToManyRowsStopsAtTheSizeLimit(boolean isUpgraded) {
-        session.setSupportsRelease06(isUpgraded);
+    @Test
+    void copyOfACollectionToManyRowsStopsAtTheSizeLimit() {
         session.run(
                 "INSERT INTO t (k, c, blobs) VALUES (0, 0, ?)",
                 new ListType(NativeType.BLOB, false).pack(Collections.nCopies(1000, new byte[1000])));
@@ -41,10 +39,8 @@ final class LargeEvaluationTest {
         assertThat(session.getDatabase().getRowCount()).isEqualTo(1);
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void rowsAfterTheSizeLimitAreNotDecoded(boolean isUpgraded) {
-        session.setSupportsRelease06(isUpgraded);
+    @Test
+    void rowsAfterTheSizeLimitAreNotDecoded() {
         session.run("INSERT INTO t (k, c, l) VALUES (0, 0, ?)", packInts(65_535, 1));
         for (int key = 1; key <= 4; key++) {
             session.run("INSERT INTO t (k, c, b) VALUES (1, " + -key + ", ?)", new byte[4 << 20]);
@@ -57,10 +53,8 @@ final class LargeEvaluationTest {
                         "written rows"));
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void batchOnOneRowDecodesAndMeasuresItOnce(boolean isUpgraded) {
-        session.setSupportsRelease06(isUpgraded);
+    @Test
+    void batchOnOneRowDecodesAndMeasuresItOnce() {
         session.run("INSERT INTO t (k, c, s, b) VALUES (0, 0, ?, ?)", packInts(20_000, 1), new byte[1 << 20]);
         String updates = repeatText("UPDATE t SET s = s + {-#} WHERE k = 0 AND c = 0", 1000, "; ");
         assertAllocatesBelow(100, () -> session.run("BEGIN BATCH " + updates + " APPLY BATCH"));

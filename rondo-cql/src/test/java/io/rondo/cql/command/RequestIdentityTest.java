@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rondo.cql.plan.Execution;
 import io.rondo.cql.testing.TestSession;
-import io.rondo.testing.KnownBug;
+import io.rondo.protocol.ring.FeatureLevel;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.UUID;
@@ -96,9 +96,9 @@ final class RequestIdentityTest {
     @ValueSource(booleans = {false, true})
     void resendAcrossTheUpgradeAppliesOnce(boolean isFirstAttemptUpgraded) {
         String append = "UPDATE t SET l = l + ['a'] WHERE k = 1";
-        session.setSupportsRelease06(isFirstAttemptUpgraded);
+        session.setFeatureLevel(isFirstAttemptUpgraded ? FeatureLevel.LATEST : FeatureLevel.PREVIOUS);
         session.runWithPayload(append, id);
-        session.setSupportsRelease06(!isFirstAttemptUpgraded);
+        session.setFeatureLevel(isFirstAttemptUpgraded ? FeatureLevel.PREVIOUS : FeatureLevel.LATEST);
 
         session.runWithPayload(append, id);
 
@@ -107,10 +107,8 @@ final class RequestIdentityTest {
                 .hasMessageContaining(OTHER_STATEMENT);
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void resendOfAFilterOnTheTimeGetsTheFirstRows(boolean isUpgraded) {
-        session.setSupportsRelease06(isUpgraded);
+    @Test
+    void resendOfAFilterOnTheTimeGetsTheFirstRows() {
         session.run("INSERT INTO wide (k, c, expiry) VALUES (1, 1, '2027-01-01T00:01:00Z')");
         String transaction =
                 "BEGIN TRANSACTION SELECT c FROM wide WHERE k = 1 AND expiry > current_timestamp() ALLOW FILTERING;"
@@ -120,11 +118,7 @@ final class RequestIdentityTest {
 
         List<String> rows = session.runWithPayload(transaction, id);
 
-        if (isUpgraded) {
-            assertThat(rows).containsExactly("1");
-        } else {
-            KnownBug.expectFailure("W35", () -> assertThat(rows).containsExactly("1"));
-        }
+        assertThat(rows).containsExactly("1");
     }
 
     private String getStatus(int key) {

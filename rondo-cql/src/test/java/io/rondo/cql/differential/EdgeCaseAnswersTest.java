@@ -102,7 +102,7 @@ class EdgeCaseAnswersTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"d = NaN", "d > Infinity", "l CONTAINS NaN", "p > (0, 0)"})
-    void conditionAgreesWithTheFilterOnANanOnceEveryNodeIsUpgraded(String relation) {
+    void conditionAgreesWithTheFilterOnANan(String relation) {
         session.define("ALTER TABLE t ADD (l list<double>, p tuple<double, int>)");
         session.run("INSERT INTO t (k, c, d, l, p) VALUES (1, 1, %1$s, [%1$s], (%1$s, 0))".formatted(NEGATIVE_NAN));
         String update = "UPDATE t SET b = 1 WHERE k = 1 AND c = 1 IF " + relation;
@@ -110,8 +110,6 @@ class EdgeCaseAnswersTest {
         assertThat(session.run("SELECT c FROM t WHERE " + relation + " ALLOW FILTERING"))
                 .containsExactly("1");
         assertThat(session.run(update)).containsExactly("true");
-        session.setSupportsRelease06(false);
-        assertThat(session.run(update).getFirst()).startsWith("false");
     }
 
     @Test

@@ -24,8 +24,8 @@ final class SweepRateTest {
             new TestSession("CREATE TABLE items (player int, item int, PRIMARY KEY (player, item))");
     private final CheckedDatabase database = session.getDatabase();
     private final List<Runnable> pendingRequests = new ArrayList<>();
-    private final Sweeper sweeper = new Sweeper(
-            new DelayedDatabase(), CheckedDatabase.RANGES, 1, database, _ -> true, session::getSchema, () -> true);
+    private final Sweeper sweeper =
+            new Sweeper(new DelayedDatabase(), CheckedDatabase.RANGES, 1, database, _ -> true, session::getSchema);
     private int maxPendingCount;
 
     @Test

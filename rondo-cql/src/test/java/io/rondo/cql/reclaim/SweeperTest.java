@@ -28,7 +28,7 @@ final class SweeperTest {
             "CREATE TABLE items (player int, item int, name text, lease int, PRIMARY KEY (player, item))");
     private final CheckedDatabase database = session.getDatabase();
     private final Sweeper sweeper =
-            new Sweeper(database, CheckedDatabase.RANGES, 1, database, range -> true, session::getSchema, () -> true);
+            new Sweeper(database, CheckedDatabase.RANGES, 1, database, range -> true, session::getSchema);
 
     @Test
     void deletesExpiredOutcomesOfColdAndHotTokens() {
@@ -134,8 +134,7 @@ final class SweeperTest {
         AtomicLong storedVersion = new AtomicLong(6);
         CoveredSchema covered = new CoveredSchema(
                 () -> schema, version -> CompletableFuture.completedFuture(version <= storedVersion.get()));
-        Sweeper nodeSweeper =
-                new Sweeper(database, CheckedDatabase.RANGES, 1, database, _ -> true, covered, () -> true);
+        Sweeper nodeSweeper = new Sweeper(database, CheckedDatabase.RANGES, 1, database, _ -> true, covered);
 
         database.advanceSeconds(3600);
         IntStream.range(0, 1000).forEach(_ -> nodeSweeper.runStep(StorageUsage.EMPTY));
@@ -175,7 +174,7 @@ final class SweeperTest {
     void keepsRowsThatWereWrittenAfterTheRead() {
         IntStream.range(0, 300).forEach(item -> insertItem(0, 2 * item, "TTL 1"));
         database.advanceSeconds(2);
-        List<ReclaimCommand> commands = new Garbage(database.getClusterMicros(), ClockGaps.NONE, 0, _ -> false, true)
+        List<ReclaimCommand> commands = new Garbage(database.getClusterMicros(), ClockGaps.NONE, 0, _ -> false)
                 .createCommands(
                         Span.ofInterval(Keys.getTokenStart(Long.MIN_VALUE), Keys.getTokenEnd(Long.MAX_VALUE)),
                         new Page(database.getRows(), false),

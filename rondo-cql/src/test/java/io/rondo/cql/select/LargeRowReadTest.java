@@ -58,7 +58,7 @@ final class LargeRowReadTest {
     @Test
     void reclamationHasAnInputLimit() {
         List<Span> spans = List.of(Span.ofKey(Keys.getTokenStart(1)));
-        BoundedDatabase database = new BoundedDatabase(session.getDatabase(), () -> true, ROW_BYTES);
+        BoundedDatabase database = new BoundedDatabase(session.getDatabase(), ROW_BYTES);
 
         for (Command command : List.of(
                 new ReclaimCommand(spans, List.of(), List.of(), 0, true), new PruneCommand(spans, new int[0]))) {

@@ -11,6 +11,7 @@ import io.rondo.protocol.api.Database;
 import io.rondo.protocol.api.WriteOrigin;
 import io.rondo.protocol.api.WriteOrigin.ResponseStatus;
 import io.rondo.protocol.host.Clock;
+import io.rondo.protocol.ring.FeatureLevel;
 import io.rondo.protocol.ring.Ranges;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -26,8 +27,7 @@ public record TestExecution(
         Database getDatabase,
         Ranges getRanges,
         Clock getClock,
-        boolean isUpgradeComplete,
-        boolean supportsRelease06,
+        FeatureLevel getFeatureLevel,
         Schema getSchema,
         boolean isSchemaCovered,
         WriteStamp getStamp,

@@ -23,6 +23,7 @@ import io.rondo.cql.type.ColumnSpec;
 import io.rondo.cql.type.Json;
 import io.rondo.cql.type.Values;
 import io.rondo.protocol.host.StorageUsage;
+import io.rondo.protocol.ring.FeatureLevel;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -34,9 +35,8 @@ import java.util.stream.IntStream;
 public final class TestSession {
     private final CheckedDatabase database = new CheckedDatabase();
     private Schema schema = Schema.EMPTY;
-    private boolean isUpgradeComplete = true;
     private boolean isSchemaCovered;
-    private boolean supportsRelease06 = true;
+    private FeatureLevel featureLevel = FeatureLevel.LATEST;
     private WriteStamp writeStamp;
     private InheritedHorizon inheritedHorizon = InheritedHorizon.NONE;
 
@@ -49,12 +49,8 @@ public final class TestSession {
         return database;
     }
 
-    public void setUpgradeComplete(boolean isComplete) {
-        isUpgradeComplete = isComplete;
-    }
-
-    public void setSupportsRelease06(boolean isSupported) {
-        supportsRelease06 = isSupported;
+    public void setFeatureLevel(FeatureLevel level) {
+        featureLevel = level;
     }
 
     public void setWriteStamp(WriteStamp stamp) {
@@ -71,8 +67,7 @@ public final class TestSession {
 
     /** Runs a pass of the sweeper. */
     public void sweep() {
-        Sweeper sweeper =
-                new Sweeper(database, CheckedDatabase.RANGES, 1, database, _ -> true, () -> schema, () -> true);
+        Sweeper sweeper = new Sweeper(database, CheckedDatabase.RANGES, 1, database, _ -> true, () -> schema);
         IntStream.range(0, 1000).forEach(_ -> sweeper.runStep(StorageUsage.EMPTY));
     }
 
@@ -83,7 +78,7 @@ public final class TestSession {
     public void define(String cql) {
         SchemaStatement statement = (SchemaStatement) StatementParser.parse(cql).statement();
         SchemaEditor editor = new SchemaEditor(schema, "ks", new Replication("dc1", 3));
-        editor.setSupportsRelease06(isUpgradeComplete && supportsRelease06);
+        editor.setFeatureLevel(featureLevel);
         schema = editor.apply(statement);
     }
 
@@ -138,8 +133,7 @@ public final class TestSession {
                 database,
                 CheckedDatabase.RANGES,
                 database,
-                isUpgradeComplete,
-                isUpgradeComplete && supportsRelease06,
+                featureLevel,
                 schema,
                 isSchemaCovered,
                 writeStamp,

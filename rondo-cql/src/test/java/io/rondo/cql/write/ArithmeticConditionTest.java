@@ -31,22 +31,6 @@ class ArithmeticConditionTest {
     }
 
     @Test
-    void resendGetsItsFirstAnswerWhileNewRequestsAreRefusedDuringTheUpgrade() {
-        TestSession session = new TestSession("CREATE TABLE t (k int PRIMARY KEY, n int)");
-        session.run("INSERT INTO t (k, n) VALUES (1, 100)");
-        String batch = "BEGIN BATCH USING REQUEST_ID %s " + "UPDATE t SET n -= 10 WHERE k = 1 IF n >= 10; ".repeat(2)
-                + "APPLY BATCH";
-        String request = batch.formatted(session.createRequestId());
-        session.setSupportsRelease06(false);
-        session.run(request);
-        session.setUpgradeComplete(false);
-
-        assertThat(session.run(request)).containsExactly("true");
-        session.assertInvalid(batch.formatted(session.createRequestId()), "refused until the upgrade");
-        assertThat(session.run("SELECT n FROM t")).containsExactly("80");
-    }
-
-    @Test
     void failureNamesTheFirstDebitThatTheBalanceDoesNotCover() {
         TestSession session = new TestSession(
                 "CREATE TABLE t (k int, c int, n int STATIC, PRIMARY KEY (k, c))",

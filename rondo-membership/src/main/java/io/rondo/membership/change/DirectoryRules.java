@@ -8,6 +8,7 @@ import io.rondo.membership.state.Liveness;
 import io.rondo.membership.state.Node;
 import io.rondo.membership.state.NodeDescriptor;
 import io.rondo.membership.state.NodeState;
+import io.rondo.protocol.ring.FeatureLevel;
 import io.rondo.protocol.ring.NodeSet;
 import io.rondo.protocol.ring.Placement;
 import java.util.LinkedHashSet;
@@ -20,11 +21,11 @@ import java.util.stream.IntStream;
 record DirectoryRules(Liveness liveness) {
     /** @param gossiped the newest state with the gossiped addresses */
     AdminResult admit(StateEditor editor, JoinRequest request, boolean isMember, ClusterState gossiped) {
-        if (editor.getNodes().stream()
-                .allMatch(node ->
-                        node.descriptor().release() > request.descriptor().release())) {
-            return AdminResult.refuse(
-                    "it runs release " + request.descriptor().formatRelease() + ", and the cluster has been upgraded");
+        if (request.descriptor().release() < editor.getBase().getFeatureLevel().release()) {
+            return AdminResult.refuse("it runs release " + request.descriptor().formatRelease()
+                    + ", but the feature level of the cluster is "
+                    + FeatureLevel.formatRelease(
+                            editor.getBase().getFeatureLevel().release()) + "; upgrade the node");
         }
         Address address = request.descriptor().address();
         Node self = null;

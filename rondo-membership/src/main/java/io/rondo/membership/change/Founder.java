@@ -17,6 +17,7 @@ import io.rondo.membership.state.Node;
 import io.rondo.membership.state.NodeDescriptor;
 import io.rondo.membership.state.NodeState;
 import io.rondo.membership.state.Plan;
+import io.rondo.protocol.ring.FeatureLevel;
 import io.rondo.protocol.ring.NodeSet;
 import io.rondo.protocol.ring.Placement;
 import io.rondo.protocol.ring.Ranges;
@@ -187,13 +188,15 @@ public final class Founder {
                 goals.stream()
                         .map(replicas -> Placement.createStable(1, replicas))
                         .toList());
+        boolean isCurrent =
+                nodes.stream().allMatch(node -> node.descriptor().release() >= NodeDescriptor.CURRENT_RELEASE);
         return new ClusterState(
                 ClusterState.createClusterId(context.host.clock().getWallMicros(), context.host.random()),
                 parameters.replicationFactor(),
                 nodes.size() + 1,
                 nodes,
                 List.of(),
-                topology,
+                topology.withFeatureLevel(isCurrent ? FeatureLevel.LATEST : FeatureLevel.PREVIOUS),
                 new Plan(goals, 0, 0));
     }
 }

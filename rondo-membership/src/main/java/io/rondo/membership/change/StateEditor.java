@@ -11,6 +11,7 @@ import io.rondo.membership.state.NodeDescriptor;
 import io.rondo.membership.state.NodeState;
 import io.rondo.membership.state.Plan;
 import io.rondo.protocol.ring.ClockGaps.Gap;
+import io.rondo.protocol.ring.FeatureLevel;
 import io.rondo.protocol.ring.Loss;
 import io.rondo.protocol.ring.NodeSet;
 import io.rondo.protocol.ring.Placement;
@@ -174,7 +175,8 @@ final class StateEditor {
                 base.topology().ranges(),
                 List.copyOf(placements),
                 List.copyOf(losses),
-                base.topology().clockGaps().appendGaps(newClockGaps));
+                base.topology().clockGaps().appendGaps(newClockGaps),
+                computeFeatureLevel());
         return new ClusterState(
                 base.clusterId(),
                 base.replicationFactor(),
@@ -185,6 +187,14 @@ final class StateEditor {
                 plan,
                 drainingRelease,
                 List.copyOf(departures));
+    }
+
+    private FeatureLevel computeFeatureLevel() {
+        int release = NodeDescriptor.CURRENT_RELEASE;
+        boolean canRise = base.getFeatureLevel().release() < release
+                && drainingRelease.isEmpty()
+                && nodes.values().stream().allMatch(node -> node.descriptor().release() >= release);
+        return canRise ? new FeatureLevel(release, Math.max(1, clusterMicros)) : base.getFeatureLevel();
     }
 
     private Plan createPlan() {

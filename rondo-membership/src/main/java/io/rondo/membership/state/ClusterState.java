@@ -2,6 +2,7 @@ package io.rondo.membership.state;
 
 import static java.util.Objects.requireNonNull;
 
+import io.rondo.protocol.ring.FeatureLevel;
 import io.rondo.protocol.ring.NodeSet;
 import io.rondo.protocol.ring.Placement;
 import io.rondo.protocol.ring.Topology;
@@ -69,6 +70,10 @@ public record ClusterState(
 
     public int getEpoch() {
         return topology.epoch();
+    }
+
+    public FeatureLevel getFeatureLevel() {
+        return topology.featureLevel();
     }
 
     public ClusterParameters getParameters() {

@@ -5,6 +5,7 @@ import io.rondo.protocol.api.Register;
 import io.rondo.protocol.codec.Wire;
 import io.rondo.protocol.ring.ClockGaps;
 import io.rondo.protocol.ring.ClockGaps.Gap;
+import io.rondo.protocol.ring.FeatureLevel;
 import io.rondo.protocol.ring.Loss;
 import io.rondo.protocol.ring.NodeSet;
 import io.rondo.protocol.ring.Placement;
@@ -48,13 +49,21 @@ public final class ClusterStateCodec {
                     state.nodes(),
                     (output, node) -> Wire.writeVarint(output, node.descriptor().release()));
             List<Gap> gaps = state.topology().clockGaps().gaps();
+            FeatureLevel level = state.getFeatureLevel();
             // Founders of different releases must encode the first state alike.
-            if (state.drainingRelease().isPresent() || !state.departures().isEmpty() || !gaps.isEmpty()) {
+            if (state.drainingRelease().isPresent()
+                    || !state.departures().isEmpty()
+                    || !gaps.isEmpty()
+                    || level.supportsRelease07()) {
                 Wire.writeVarint(buffer, state.drainingRelease().orElse(NO_DRAINING_RELEASE));
                 Wire.writeList(buffer, state.departures(), ClusterStateCodec::writeDeparture);
             }
-            if (!gaps.isEmpty()) {
+            if (!gaps.isEmpty() || level.supportsRelease07()) {
                 Wire.writeList(buffer, gaps, ClusterStateCodec::writeGap);
+            }
+            if (level.supportsRelease07()) {
+                Wire.writeVarint(buffer, level.release());
+                buffer.writeLong(level.raisedMicros());
             }
         });
     }
@@ -76,13 +85,16 @@ public final class ClusterStateCodec {
             OptionalInt drainingRelease = readDrainingRelease(buffer);
             List<Departure> departures = readOptionalList(buffer, ClusterStateCodec::readDeparture);
             ClockGaps gaps = new ClockGaps(readOptionalList(buffer, ClusterStateCodec::readGap));
+            FeatureLevel level = buffer.isReadable()
+                    ? new FeatureLevel(Wire.readIntVarint(buffer), buffer.readLong())
+                    : FeatureLevel.PREVIOUS;
             return new ClusterState(
                     clusterId,
                     parameters.replicationFactor(),
                     nextNodeId,
                     nodesWithReleases,
                     departedHostIds,
-                    new Topology(Math.toIntExact(value.version()), ranges, placements, losses, gaps),
+                    new Topology(Math.toIntExact(value.version()), ranges, placements, losses, gaps, level),
                     plan,
                     drainingRelease,
                     departures);

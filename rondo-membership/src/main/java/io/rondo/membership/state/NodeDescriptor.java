@@ -1,5 +1,7 @@
 package io.rondo.membership.state;
 
+import io.rondo.protocol.ring.FeatureLevel;
+
 /**
  * What the operator configures for a node. The zone is fixed for the life of its data directory.
  *
@@ -10,8 +12,8 @@ public record NodeDescriptor(Address address, int clientPort, int adminPort, Str
     public static final int LEGACY_RELEASE = 0;
 
     public static final int RELEASE_0_5 = 1;
-    public static final int RELEASE_0_6 = 2;
-    public static final int CURRENT_RELEASE = RELEASE_0_6;
+    public static final int RELEASE_0_6 = FeatureLevel.RELEASE_0_6;
+    public static final int CURRENT_RELEASE = FeatureLevel.RELEASE_0_7;
 
     public NodeDescriptor(Address address, int clientPort, int adminPort, String zone) {
         this(address, clientPort, adminPort, zone, CURRENT_RELEASE);
@@ -26,6 +28,6 @@ public record NodeDescriptor(Address address, int clientPort, int adminPort, Str
     }
 
     public String formatRelease() {
-        return "0." + (release + 4) + ".0";
+        return FeatureLevel.formatRelease(release);
     }
 }

@@ -12,14 +12,24 @@ import org.jspecify.annotations.Nullable;
  * @param placements indexed by range
  * @param losses oldest first
  */
-public record Topology(int epoch, Ranges ranges, List<Placement> placements, List<Loss> losses, ClockGaps clockGaps) {
+public record Topology(
+        int epoch,
+        Ranges ranges,
+        List<Placement> placements,
+        List<Loss> losses,
+        ClockGaps clockGaps,
+        FeatureLevel featureLevel) {
 
     public Topology(int epoch, Ranges ranges, List<Placement> placements) {
         this(epoch, ranges, placements, List.of());
     }
 
     public Topology(int epoch, Ranges ranges, List<Placement> placements, List<Loss> losses) {
-        this(epoch, ranges, placements, losses, ClockGaps.NONE);
+        this(epoch, ranges, placements, losses, ClockGaps.NONE, FeatureLevel.LATEST);
+    }
+
+    public Topology withFeatureLevel(FeatureLevel level) {
+        return new Topology(epoch, ranges, placements, losses, clockGaps, level);
     }
 
     /** The newest loss that forced {@code range}, or null. */

@@ -23,7 +23,7 @@ import com.datastax.oss.protocol.internal.response.result.Prepared;
 import com.datastax.oss.protocol.internal.response.result.Rows;
 import io.rondo.cql.Murmur3Partitioner;
 import io.rondo.cql.type.Values;
-import io.rondo.testing.KnownBug;
+import io.rondo.protocol.ring.FeatureLevel;
 import java.io.IOException;
 import java.util.List;
 import java.util.UUID;
@@ -37,7 +37,6 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class AccessControlTest {
@@ -77,7 +76,7 @@ class AccessControlTest {
 
     @AfterEach
     void closeUser() throws IOException {
-        cluster.supportsRelease06 = true;
+        cluster.featureLevel = FeatureLevel.LATEST;
         user.close();
     }
 
@@ -125,9 +124,9 @@ class AccessControlTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
-    void pausedSchemaChangeRevokesOnlyEarlierGrants(boolean isDropPaused, boolean supportsRelease06) throws Exception {
-        cluster.supportsRelease06 = supportsRelease06;
+    @ValueSource(booleans = {false, true})
+    void pausedSchemaChangeRevokesOnlyEarlierGrants(boolean isDropPaused) throws Exception {
+
         String create = "CREATE TABLE IF NOT EXISTS ks.paused (k int PRIMARY KEY)";
         String drop = "DROP TABLE ks.paused";
         if (isDropPaused) {
@@ -154,11 +153,11 @@ class AccessControlTest {
 
     @Test
     void pausedCreationGrantsNothingOnALaterTableDuringAnUpgrade() throws Exception {
-        cluster.supportsRelease06 = false;
+        cluster.featureLevel = FeatureLevel.PREVIOUS;
 
         Message response = readTableRecreatedDuringCreation();
 
-        KnownBug.expectFailure("G8", () -> assertThat(response).isNotInstanceOf(Rows.class));
+        assertThat(response).isNotInstanceOf(Rows.class);
     }
 
     private Message readTableRecreatedDuringCreation() throws Exception {
@@ -308,10 +307,9 @@ class AccessControlTest {
         assertError(admin.query("GRANT app TO team"), ErrorCode.INVALID, "already a member");
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void grantsEndWithTheirTable(boolean supportsRelease06) throws IOException {
-        cluster.supportsRelease06 = supportsRelease06;
+    @Test
+    void grantsEndWithTheirTable() throws IOException {
+
         run(admin, "DROP TABLE IF EXISTS ks.own", "GRANT CREATE ON KEYSPACE ks TO app");
         run(user, "CREATE TABLE ks.own (k int PRIMARY KEY)", "SELECT * FROM ks.own", "DROP TABLE ks.own");
         run(admin, "CREATE TABLE ks.own (k int PRIMARY KEY)");

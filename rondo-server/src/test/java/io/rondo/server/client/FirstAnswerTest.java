@@ -18,8 +18,8 @@ import com.datastax.oss.protocol.internal.request.query.QueryOptions;
 import com.datastax.oss.protocol.internal.response.Result;
 import com.datastax.oss.protocol.internal.response.result.Prepared;
 import com.datastax.oss.protocol.internal.response.result.Rows;
-import io.rondo.cql.request.RequestProcessor;
 import io.rondo.cql.type.Values;
+import io.rondo.protocol.ring.FeatureLevel;
 import io.rondo.testing.KnownBug;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -100,9 +100,9 @@ class FirstAnswerTest {
     @Test
     void requestFromBeforeTheUpgradeGetsItsAnswerAfterItsColumnIsDropped() throws IOException {
         UUID id = Uuids.timeBased();
-        cluster.supportsRelease06 = false;
+        cluster.featureLevel = FeatureLevel.PREVIOUS;
         Object answer = describeResult(client.query(REQUESTS.get(2), id));
-        cluster.supportsRelease06 = true;
+        cluster.featureLevel = FeatureLevel.LATEST;
         assertThat(describeResult(client.query(REQUESTS.get(2), id))).isEqualTo(answer);
 
         runStatements("ALTER TABLE ks.w DROP v");
@@ -248,20 +248,14 @@ class FirstAnswerTest {
     @Test
     void resendToATableThatWasRecreatedDuringTheUpgradeGetsTheFirstAnswer() throws IOException {
         UUID id = Uuids.timeBased();
-        cluster.supportsRelease06 = false;
+        cluster.featureLevel = FeatureLevel.PREVIOUS;
         Object answer = describeResult(client.query(REQUESTS.get(1), id));
         runStatements("DROP TABLE ks.w; CREATE TABLE ks.w (k bigint, c int, v int, PRIMARY KEY (k, c))");
 
         Object repeated = describeResult(client.query(REQUESTS.get(1), id));
 
         assertThat(repeated).isEqualTo(answer);
-        RequestProcessor processor = cluster.nodes.getFirst().processor;
-        assertThat(processor.getSchema().keyHistory().changeMillis()).isZero();
-
-        cluster.supportsRelease06 = true;
-        processor.recordUpgrade().join();
-
-        assertThat(processor.getSchema().keyHistory().changeMillis()).isPositive();
+        cluster.featureLevel = FeatureLevel.LATEST;
         assertThat(describeResult(client.query(REQUESTS.get(1), id))).isEqualTo(answer);
     }
 

@@ -8,7 +8,6 @@ import com.datastax.oss.protocol.internal.response.result.Rows;
 import io.rondo.testing.KnownBug;
 import java.util.List;
 import java.util.UUID;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -50,21 +49,6 @@ class RenamedKeyResendTest {
                 recreate.formatted("a, v") + ";" + recreate.formatted("(b, a)"),
                 "(a, b, v) VALUES (1, 2, 3)",
                 recreate.formatted("b") + ";" + recreate.formatted("a, b") + laterChanges);
-    }
-
-    @Test
-    void requestWhoseOutcomeMayHaveExpiredAtItsFormerTokenIsRefused() throws Exception {
-        try (TestCluster cluster = new TestCluster(1, TestCluster.DEFAULT_LIMITS);
-                RawClient client = RawClient.start(cluster.nodes.getFirst().address)) {
-            client.createTestTable();
-            client.query("CREATE TABLE ks.w (k varint PRIMARY KEY)");
-            UUID id = Uuids.startOf(System.currentTimeMillis() - TimeUnit.HOURS.toMillis(30));
-
-            assertThat(client.query("INSERT INTO ks.w (k) VALUES (-(25))", id))
-                    .asString()
-                    .contains("outcome is unknown");
-            assertThat(((Rows) client.query("SELECT * FROM ks.w")).getData()).isEmpty();
-        }
     }
 
     private static int countRowsAfterResend(String definitions, String values, String changes) throws Exception {

@@ -9,6 +9,7 @@ import com.datastax.oss.protocol.internal.ProtocolConstants.ErrorCode;
 import com.datastax.oss.protocol.internal.response.result.Rows;
 import io.rondo.cql.Murmur3Partitioner;
 import io.rondo.cql.type.Values;
+import io.rondo.protocol.ring.FeatureLevel;
 import io.rondo.testing.KnownBug;
 import java.io.IOException;
 import java.util.List;
@@ -111,9 +112,9 @@ class RequestOwnerTest extends LoginTestBase {
 
     @Test
     void abortFromBeforeTheUpgradeAppliesToEveryRole() throws IOException {
-        cluster.supportsRelease06 = false;
+        cluster.featureLevel = FeatureLevel.PREVIOUS;
         assertThat(readStatus(guest, STATUS_OF_T)).isEqualTo("ABORTED");
-        cluster.supportsRelease06 = true;
+        cluster.featureLevel = FeatureLevel.LATEST;
 
         assertError(shop.query(credit), ErrorCode.INVALID, "ABORTED");
     }

@@ -49,7 +49,6 @@ class ResultCorrectnessTest {
     @AfterEach
     void removeFaults() {
         cluster.interceptor = (operation, _) -> operation.run();
-        cluster.isUpgradeComplete = true;
     }
 
     @Test
@@ -97,16 +96,6 @@ class ResultCorrectnessTest {
         assertThat(getCoins(2)).isEqualTo(100);
         assertThat(session.execute(createDebits(2, 70, 30)).wasApplied()).isTrue();
         assertThat(getCoins(2)).isZero();
-    }
-
-    @Test
-    void secondDebitIsRefusedWhileAnOldReplicaMayExecuteIt() {
-        setCoins(3, 100);
-        cluster.isUpgradeComplete = false;
-
-        assertThatThrownBy(() -> session.execute(createDebits(3, 70, 70))).hasMessageContaining("upgrade");
-        assertThat(session.execute(createDebits(3, 70)).wasApplied()).isTrue();
-        assertThat(getCoins(3)).isEqualTo(30);
     }
 
     @Test

@@ -19,7 +19,7 @@ import com.datastax.oss.protocol.internal.response.result.Prepared;
 import com.datastax.oss.protocol.internal.response.result.Rows;
 import com.datastax.oss.protocol.internal.response.result.SchemaChange;
 import com.datastax.oss.protocol.internal.util.Bytes;
-import io.rondo.testing.KnownBug;
+import io.rondo.protocol.ring.FeatureLevel;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -433,8 +433,8 @@ class StalePreparedStatementTest {
     }
 
     @Test
-    void renameDuringAnUpgradeKeepsTheIdOfRelease05() throws IOException {
-        cluster.supportsRelease06 = false;
+    void pythonWriteFromBeforeARenameDuringAnUpgradeIsRefused() throws IOException {
+        cluster.featureLevel = FeatureLevel.PREVIOUS;
         client.query("CREATE TYPE ks.purse (gold int)");
         client.query("ALTER TABLE ks.t ADD purse frozen<purse>");
         Prepare update = new Prepare("UPDATE ks.t SET purse = ? WHERE k = 1");
@@ -444,15 +444,14 @@ class StalePreparedStatementTest {
 
             client.query("ALTER TYPE ks.purse RENAME gold TO coins");
 
-            assertThat(((Prepared) driver.call(update)).preparedQueryId).isEqualTo(id);
             var response = driver.call(createExecute(id, "0xffffffff"));
-            KnownBug.expectFailure("W45", () -> assertThat(response).isNotInstanceOf(Result.class));
+            assertThat(response).isNotInstanceOf(Result.class);
         }
     }
 
     @Test
     void nodeJsWriteFromBeforeAWideningDuringAnUpgradeIsRefused() throws IOException {
-        cluster.supportsRelease06 = false;
+        cluster.featureLevel = FeatureLevel.PREVIOUS;
         client.query("CREATE TABLE ks.w (k text PRIMARY KEY, c ascii)");
         try (RawClient driver = new RawClient(cluster.nodes.getFirst().address)) {
             driver.call(new Startup(Map.of("DRIVER_NAME", "Apache Cassandra Node.js Driver")));
@@ -462,7 +461,7 @@ class StalePreparedStatementTest {
 
             var response = driver.call(createExecute(update.preparedQueryId, "0x41"));
 
-            KnownBug.expectFailure("W52", () -> assertThat(response).isNotInstanceOf(Result.class));
+            assertThat(response).isNotInstanceOf(Result.class);
         }
     }
 
@@ -518,19 +517,6 @@ class StalePreparedStatementTest {
         }
 
         assertThat(ids).doesNotHaveDuplicates();
-    }
-
-    @Test
-    void idOfARecreatedTableIsThatOfRelease04WhileItsNodesRemain() throws IOException {
-        cluster.isUpgradeComplete = false;
-        Prepare insert = new Prepare("INSERT INTO ks.t (k, v) VALUES (1, ?)");
-        byte[] idOfRelease04 = ((Prepared) client.call(insert)).preparedQueryId;
-        client.query("DROP TABLE ks.t");
-        client.query("CREATE TABLE ks.t (k int PRIMARY KEY, v int)");
-
-        byte[] id = ((Prepared) client.call(insert)).preparedQueryId;
-
-        KnownBug.expectFailure("U12", () -> assertThat(id).isEqualTo(idOfRelease04));
     }
 
     private void evictFormerColumns() throws IOException {

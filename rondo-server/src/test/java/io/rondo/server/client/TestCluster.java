@@ -25,6 +25,7 @@ import io.rondo.protocol.api.Register;
 import io.rondo.protocol.api.WriteOrigin;
 import io.rondo.protocol.api.WriteOrigin.ResponseStatus;
 import io.rondo.protocol.host.Clock;
+import io.rondo.protocol.ring.FeatureLevel;
 import io.rondo.protocol.ring.Ranges;
 import io.rondo.protocol.row.Span;
 import io.rondo.server.loop.EventLoop;
@@ -80,8 +81,7 @@ final class TestCluster implements AutoCloseable {
     volatile Executor resultInterceptor = Runnable::run;
 
     volatile double joinProgress = 1;
-    volatile boolean isUpgradeComplete = true;
-    volatile boolean supportsRelease06 = true;
+    volatile FeatureLevel featureLevel = FeatureLevel.LATEST;
 
     /** Whether a schema change reaches the other nodes without their asking. */
     volatile boolean spreadsSchema = true;
@@ -246,13 +246,8 @@ final class TestCluster implements AutoCloseable {
         }
 
         @Override
-        public boolean isUpgradeComplete() {
-            return isUpgradeComplete;
-        }
-
-        @Override
-        public boolean supportsRelease06() {
-            return isUpgradeComplete && supportsRelease06;
+        public FeatureLevel getFeatureLevel() {
+            return featureLevel;
         }
 
         @Override

@@ -255,7 +255,6 @@ public final class CqlWorkload {
                 1,
                 process.getClock(),
                 _ -> true,
-                () -> Schema.EMPTY,
-                () -> true);
+                () -> Schema.EMPTY);
     }
 }
