@@ -85,8 +85,8 @@ export class RondoClient {
       }
       return status === 'APPLIED';
     }
-    // The result of BEGIN TRANSACTION does not say whether its IF was true.
-    return /\bTRANSACTION\b/i.test(statement.query)
+    // A node of release 0.6.0 does not say whether the IF of a transaction was true.
+    return result.columns?.[0]?.name !== '[applied]' && /\bTRANSACTION\b/i.test(statement.query)
       ? (await this.#queryStatus(requestId, statusQuery)) === 'APPLIED'
       : result.wasApplied();
   }

@@ -79,10 +79,12 @@ class RondoClient:
             if status == "ABORTED" or (status == "NOT_APPLIED" and isinstance(write_error, REJECTIONS)):
                 raise
             return status == "APPLIED"
-        # The result of BEGIN TRANSACTION does not say whether its IF was true.
+        if result.column_names and result.column_names[0] == "[applied]":
+            return bool(result.one()[0])
+        # A node of release 0.6.0 does not say whether the IF of a transaction was true.
         if TRANSACTION_KEYWORD.search(getattr(getattr(statement, "prepared_statement", statement), "query_string", "")):
             return self._query_status(request_id, status_query) == "APPLIED"
-        return not result.current_rows or bool(result.one()[0])
+        return True
 
     def _query_status(self, request_id: UUID, status_query: Statement) -> str:
         try:

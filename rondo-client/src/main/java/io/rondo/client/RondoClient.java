@@ -149,7 +149,7 @@ public final class RondoClient implements AutoCloseable {
     private CompletionStage<WriteResult> createResult(Write write, AsyncResultSet result) {
         boolean applied = result.wasApplied();
         List<Row> rows = addRows(new ArrayList<>(), result);
-        return !Statements.reportsOutcome(write.statement())
+        return !result.getColumnDefinitions().contains("[applied]") && !Statements.reportsOutcome(write.statement())
                 ? getOutcome(write).thenApply(status -> new WriteResult(status == TransactionStatus.APPLIED, rows))
                 : completedFuture(new WriteResult(applied, rows));
     }

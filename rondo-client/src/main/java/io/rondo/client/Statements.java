@@ -17,7 +17,7 @@ final class Statements {
 
     private Statements() {}
 
-    /** Returns whether the result of {@code statement} is known to tell if it was applied. That of {@code BEGIN TRANSACTION} does not. */
+    /** Returns whether the result of {@code statement} means "applied" if it lacks that column. For a transaction on release 0.6.0 it does not. */
     static boolean reportsOutcome(Statement<?> statement) {
         String query = statement instanceof BoundStatement bound
                 ? bound.getPreparedStatement().getQuery()

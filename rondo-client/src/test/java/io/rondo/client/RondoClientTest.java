@@ -266,6 +266,17 @@ class RondoClientTest {
     }
 
     @Test
+    void takesTheOutcomeOfATransactionFromItsAppliedColumn() {
+        client = RondoClient.create(session);
+        cluster.handler = request -> request.reply(createResult(false));
+
+        assertThat(client.write(client.newWrite(UPDATE.setQuery("BEGIN TRANSACTION")))
+                        .applied())
+                .isFalse();
+        assertThat(cluster.requests).hasSize(1);
+    }
+
+    @Test
     void hedgesEachPageOfARead() {
         client = RondoClient.create(session, WITH_HEDGING);
         ByteBuffer secondPage = ByteBuffer.allocate(1);

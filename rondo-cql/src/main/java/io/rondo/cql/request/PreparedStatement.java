@@ -16,6 +16,7 @@ import io.rondo.cql.type.ColumnSpec;
 import io.rondo.cql.type.DataType;
 import io.rondo.cql.type.NativeType;
 import io.rondo.cql.type.UserType;
+import io.rondo.cql.write.TransactionPlan;
 import io.rondo.protocol.bytes.ByteReader;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
@@ -130,7 +131,11 @@ final class PreparedStatement {
 
     /** Whether an earlier preparation of the statement may have had other variables or result columns. */
     boolean mayHaveChangedMetadata() {
-        return widenedId.length > Key.BYTE_COUNT || planned.mayHaveChangedResultColumns() || mayHaveChangedFields;
+        // Release 0.6.0 described the columns of a transaction with an IF, without [applied].
+        return widenedId.length > Key.BYTE_COUNT
+                || planned.mayHaveChangedResultColumns()
+                || mayHaveChangedFields
+                || (planned.getPlan() instanceof TransactionPlan transaction && transaction.isConditional());
     }
 
     /**

@@ -10,6 +10,7 @@ import io.rondo.cql.command.CommandResult;
 import io.rondo.cql.command.Comparison;
 import io.rondo.cql.command.Operand;
 import io.rondo.cql.command.RowTarget;
+import io.rondo.cql.command.Status;
 import io.rondo.cql.command.WriteProgram;
 import io.rondo.cql.plan.Execution;
 import io.rondo.cql.plan.Result;
@@ -55,6 +56,9 @@ public final class TransactionPlan extends CommandPlan {
     private final List<BiConsumer<Bindings, ProgramBuilder>> conditions = new ArrayList<>();
     private final List<WriteStatement> statements = new ArrayList<>();
     private final List<ColumnSpec> resultColumns = new ArrayList<>();
+    /** Null without an IF. */
+    private final @Nullable AppliedColumn appliedColumn;
+
     private final int[] returnedColumnIds;
     private final List<ColumnSpec> variables;
     private final Submitter submitter;
@@ -84,6 +88,8 @@ public final class TransactionPlan extends CommandPlan {
         if (select != null) {
             resultColumns.addAll(select.getResultColumns());
         }
+        appliedColumn =
+                transaction.conditions().isEmpty() ? null : new AppliedColumn(compiler.getLayout(), resultColumns);
         returnedColumnIds = IntStream.concat(
                         IntStream.of(Cell.EXACT_CLUSTERING),
                         references.stream()
@@ -123,7 +129,11 @@ public final class TransactionPlan extends CommandPlan {
 
     @Override
     public List<ColumnSpec> getResultColumns() {
-        return resultColumns;
+        return appliedColumn == null ? resultColumns : appliedColumn.getColumns();
+    }
+
+    public boolean isConditional() {
+        return appliedColumn != null;
     }
 
     @Override
@@ -144,7 +154,7 @@ public final class TransactionPlan extends CommandPlan {
     @Override
     @Nullable
     Result formatWithoutRows(CommandResult result) {
-        return returnsRows() ? null : Result.EMPTY;
+        return returnsRows() ? null : addAppliedColumn(result, Result.EMPTY);
     }
 
     @Override
@@ -156,7 +166,12 @@ public final class TransactionPlan extends CommandPlan {
         statements.forEach(statement -> statement.bind(bindings, program, 0, false));
         long[] tokens = program.getTokens();
         WriteProgram built = program.build(returnedColumnIds, !resultColumns.isEmpty());
-        return new BoundWrite(tokens, built, result -> formatter.format(result, built.rows()));
+        return new BoundWrite(
+                tokens, built, result -> addAppliedColumn(result, formatter.format(result, built.rows())));
+    }
+
+    private Result addAppliedColumn(CommandResult result, Result selected) {
+        return appliedColumn == null ? selected : appliedColumn.prependTo(selected, result.status() == Status.APPLIED);
     }
 
     private interface Formatter {

@@ -7,8 +7,11 @@ import io.rondo.cql.testing.TestSession;
 import io.rondo.cql.type.ColumnSpec;
 import io.rondo.cql.type.Values;
 import java.util.List;
+import java.util.UUID;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class TransactionTest {
     private static final String TRADE = """
@@ -78,11 +81,40 @@ final class TransactionTest {
         assertThat(plan.getPartitionKeyIndexes()).containsExactly(0);
         assertThat(plan.getResultColumns())
                 .extracting(ColumnSpec::name)
-                .containsExactly("item.item", "item.kind", "buyer.coins");
-        assertThat(session.run(plan, Values.ofInt(1))).containsExactly("7, 'sword', 100");
-        assertThat(session.run(plan, Values.ofInt(1))).containsExactly("null, null, 40");
+                .containsExactly("[applied]", "item.item", "item.kind", "buyer.coins");
+        assertThat(session.run(plan, Values.ofInt(1))).containsExactly("true, 7, 'sword', 100");
+        assertThat(session.run(plan, Values.ofInt(1))).containsExactly("false, null, null, 40");
         assertThat(session.run("SELECT * FROM inventory")).containsExactly("2, 7, 'sword'");
         assertThat(getBalances()).containsExactly("0", "40");
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            quoteCharacter = '"',
+            value = {
+                "\"\" | \"\"",
+                "SELECT buyer.coins; | , 100",
+                "SELECT item, kind FROM inventory WHERE player = 1; | , 7, 'sword'",
+                "SELECT item, kind FROM inventory WHERE player = 3; | , null, null"
+            })
+    void appliedColumnAgreesWithTheStatusAndTheData(String select, String expectedValues) {
+        String transaction = """
+                BEGIN TRANSACTION USING REQUEST_ID %s
+                  LET buyer = (SELECT coins FROM wallets WHERE player = 2);
+                  %s
+                  IF buyer.coins >= %d THEN UPDATE wallets SET coins -= 60 WHERE player = 2; END IF
+                COMMIT TRANSACTION""";
+        for (boolean expected : List.of(false, true)) {
+            UUID requestId = session.createRequestId();
+            String cql = transaction.formatted(requestId, select, expected ? 60 : 5000);
+            assertThat(session.run(cql)).containsExactly(expected + expectedValues);
+            assertThat(session.run(cql)).as("the resend").containsExactly(expected + expectedValues);
+            assertThat(session.runForColumnNames(cql)).startsWith("[applied]");
+            assertThat(session.run("SELECT transaction_status(%s) FROM wallets WHERE player = 2".formatted(requestId)))
+                    .containsExactly(expected ? "'APPLIED'" : "'NOT_APPLIED'");
+            assertThat(getBalances()).containsExactly("0", expected ? "40" : "100");
+        }
     }
 
     @Test

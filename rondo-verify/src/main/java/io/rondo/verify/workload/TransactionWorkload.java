@@ -195,9 +195,9 @@ final class TransactionWorkload implements Workload {
                 rows -> {
                     Row row = rows.getFirst();
                     Map<String, Long> observed =
-                            Map.of(source.getKey(), row.getLong(0), target.getKey(), row.getLong(1));
-                    observeVersions(observed.equals(expected) ? written : observed);
-                    return Answer.createWrite(observed.equals(expected), observed);
+                            Map.of(source.getKey(), row.getLong(1), target.getKey(), row.getLong(2));
+                    observeVersions(Answer.isApplied(rows) ? written : observed);
+                    return Answer.createWrite(Answer.isApplied(rows), observed);
                 });
     }
 
