@@ -13,6 +13,7 @@
     <module>rondo-testing</module>
     <module>rondo-protocol</module>
     <module>rondo-storage</module>
+    <module>rondo-archive</module>
     <module>rondo-cql</module>
     <module>rondo-membership</module>
     <module>rondo-server</module>
@@ -63,6 +64,11 @@
       <dependency>
         <groupId>io.rondo</groupId>
         <artifactId>rondo-storage</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.rondo</groupId>
+        <artifactId>rondo-archive</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

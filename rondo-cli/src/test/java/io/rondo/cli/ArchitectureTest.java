@@ -39,10 +39,11 @@ class ArchitectureTest {
     private static final Map<String, List<String>> ALLOWED_DEPENDENCIES = Map.of(
             "protocol", List.of(),
             "storage", List.of("protocol"),
+            "archive", List.of("protocol", "storage"),
             "cql", List.of("protocol"),
             "membership", List.of("protocol"),
-            "server", List.of("protocol", "storage", "cql", "membership"),
-            "simulator", List.of("protocol", "storage", "cql", "membership"),
+            "server", List.of("protocol", "storage", "archive", "cql", "membership"),
+            "simulator", List.of("protocol", "storage", "archive", "cql", "membership"),
             "client", List.of(),
             "workload", List.of("client"),
             "verify", List.of("client", "workload"));
