@@ -36,6 +36,11 @@ public interface Execution {
     /** The unvalidated custom payload {@code request-id}. */
     byte @Nullable [] getRequestId();
 
+    /** {@link RequestMode#EXPLICIT} if there is no {@link #getRequestId}. */
+    default RequestMode getRequestMode() {
+        return RequestMode.EXPLICIT;
+    }
+
     /** Null if clients need not log in. */
     default @Nullable Requester findRequester() {
         return null;

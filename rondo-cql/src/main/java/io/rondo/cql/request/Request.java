@@ -18,6 +18,7 @@ import io.rondo.cql.command.OutcomeLookup;
 import io.rondo.cql.horizon.InheritedHorizon;
 import io.rondo.cql.plan.Plan;
 import io.rondo.cql.plan.ReadBudget;
+import io.rondo.cql.plan.RequestMode;
 import io.rondo.cql.plan.Requester;
 import io.rondo.cql.plan.Result;
 import io.rondo.cql.plan.StampedFrame;
@@ -454,6 +455,16 @@ final class Request extends BoundedExecution {
                             .formatted(RequestFrame.REQUEST_ID_KEY, requestId.length, UUID_BYTES));
         }
         return requestId;
+    }
+
+    @Override
+    public RequestMode getRequestMode() {
+        return hasRequestId() ? RequestMode.parse(frame.requestMode()) : RequestMode.EXPLICIT;
+    }
+
+    /** Whether the custom payload has an ID that the request must use. */
+    boolean hasExplicitRequestId() {
+        return hasRequestId() && getRequestMode() == RequestMode.EXPLICIT;
     }
 
     @Override

@@ -9,11 +9,18 @@ import org.jspecify.annotations.Nullable;
  * @param byteCount the length of the frame after decompression
  * @param requestId the unvalidated custom payload {@link #REQUEST_ID_KEY}
  * @param requestToken the unvalidated custom payload {@link #REQUEST_TOKEN_KEY}
+ * @param requestMode the unvalidated custom payload {@link #REQUEST_MODE_KEY}
  */
 public record RequestFrame(
-        int streamId, int byteCount, byte @Nullable [] requestId, byte @Nullable [] requestToken, Message message) {
+        int streamId,
+        int byteCount,
+        byte @Nullable [] requestId,
+        byte @Nullable [] requestToken,
+        byte @Nullable [] requestMode,
+        Message message) {
     public static final String REQUEST_ID_KEY = "request-id";
     public static final String REQUEST_TOKEN_KEY = "request-token";
+    public static final String REQUEST_MODE_KEY = "request-mode";
 
     /** The ID of a prepared statement that the request executes, or null if it has none. */
     public byte @Nullable [] findPreparedId() {

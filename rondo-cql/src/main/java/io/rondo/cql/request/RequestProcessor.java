@@ -13,6 +13,7 @@ import io.rondo.cql.auth.AccessControl;
 import io.rondo.cql.auth.Grant;
 import io.rondo.cql.plan.Plan;
 import io.rondo.cql.plan.ReadBudget;
+import io.rondo.cql.plan.RequestMode;
 import io.rondo.cql.priority.LowPriorityService;
 import io.rondo.cql.priority.LowPriorityThread;
 import io.rondo.cql.schema.Schema;
@@ -306,7 +307,7 @@ public final class RequestProcessor {
 
     private void execute(Request request, PlannedStatement statement) {
         List<Grant> required = Grant.extendForRequestId(
-                statement.getRequiredGrants(), statement.getStatement(), request.hasRequestIdPayload());
+                statement.getRequiredGrants(), statement.getStatement(), request.hasExplicitRequestId());
         request.setRequiredGrants(required);
         // A DROP revokes the grant that its copies need, so their denial must pass the guard in SchemaCommands.
         if (request.findDenial() == null
@@ -353,6 +354,7 @@ public final class RequestProcessor {
 
     private void executeCommand(Request request, Statement statement, @Nullable String keyspace) {
         if (request.hasRequestId()
+                && request.getRequestMode() != RequestMode.AUTOMATIC
                 && !(statement instanceof Statement.Use || statement instanceof Statement.Describe)) {
             throw CqlException.invalid(
                     "TRUNCATE and statements on the schema or on roles store no outcome; send them without the custom payload '"

@@ -5,10 +5,12 @@ import static java.util.Objects.requireNonNull;
 import io.rondo.cql.CqlException;
 import io.rondo.cql.plan.Execution;
 import io.rondo.cql.plan.PeakBytes;
+import io.rondo.cql.plan.RequestMode;
 import io.rondo.cql.priority.Costs;
 import io.rondo.cql.row.Limits;
 import io.rondo.cql.row.RowView;
 import io.rondo.cql.type.JsonWriter;
+import io.rondo.cql.type.NativeType;
 import io.rondo.protocol.ring.ClockGaps;
 import java.util.List;
 import java.util.function.LongFunction;
@@ -34,6 +36,7 @@ public final class Bindings {
     private final @Nullable VolatileValues volatileValues;
     private @Nullable RowView row;
     private long rowTimeMicros;
+    private boolean isInPartitionKey;
     private List<byte @Nullable []> computedValues = List.of();
 
     /** The size of the evaluated values that are still in use. A term releases those of its operands. */
@@ -159,7 +162,24 @@ public final class Bindings {
         return rowTimeMicros;
     }
 
-    byte[] evaluateVolatile(LongFunction<byte[]> ofCalendarMicros) {
+    /** Runs {@code evaluation}, whose volatile calls generate a partition key. */
+    public List<byte[]> evaluatePartitionKeys(Supplier<List<byte[]>> evaluation) {
+        isInPartitionKey = true;
+        try {
+            return evaluation.get();
+        } finally {
+            isInPartitionKey = false;
+        }
+    }
+
+    byte[] evaluateVolatile(NativeType type, LongFunction<byte[]> ofCalendarMicros) {
+        if (isInPartitionKey && volatileValues != null && execution.getRequestMode() != RequestMode.EXPLICIT) {
+            return DerivedKeys.deriveValue(
+                    requireNonNull(execution.getRequestId()),
+                    volatileValues.takeDerivedKeyIndex(),
+                    type,
+                    ofCalendarMicros);
+        }
         Supplier<byte[]> generator =
                 () -> ofCalendarMicros.apply(execution.getClock().getCalendarMicros());
         return volatileValues == null ? generator.get() : volatileValues.takeNext(generator);

@@ -118,7 +118,7 @@ final class FunctionCalls {
     private Term compileVolatile(NativeType type, LongFunction<byte[]> ofCalendarMicros) {
         checkArgumentCount(0);
         compiler.recordVolatileCall();
-        return new Term(type, bindings -> bindings.evaluateVolatile(ofCalendarMicros));
+        return new Term(type, bindings -> bindings.evaluateVolatile(type, ofCalendarMicros));
     }
 
     private Term compileInstantFunction(NativeType type, LongFunction<byte[]> ofUnixMillis) {

@@ -8,6 +8,7 @@ import java.util.function.Supplier;
 public final class VolatileValues {
     private final List<byte[]> values;
     private int nextIndex;
+    private int derivedKeyCount;
 
     /** The first calls return {@code recorded}. */
     public VolatileValues(List<byte[]> recorded) {
@@ -16,6 +17,11 @@ public final class VolatileValues {
 
     public List<byte[]> getValues() {
         return values;
+    }
+
+    /** Numbers the calls that {@link DerivedKeys} evaluates. */
+    int takeDerivedKeyIndex() {
+        return derivedKeyCount++;
     }
 
     byte[] takeNext(Supplier<byte[]> generator) {

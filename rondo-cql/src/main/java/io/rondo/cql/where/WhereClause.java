@@ -192,6 +192,12 @@ public final class WhereClause {
     }
 
     private List<byte[]> bindPartitionKeys(Bindings bindings) {
+        return hasVolatilePartitionKey
+                ? bindings.evaluatePartitionKeys(() -> evaluatePartitionKeys(bindings))
+                : evaluatePartitionKeys(bindings);
+    }
+
+    private List<byte[]> evaluatePartitionKeys(Bindings bindings) {
         if (partitionKey.size() == 1) {
             return partitionKey.getFirst().evaluateForPartitions(bindings);
         }

@@ -10,6 +10,7 @@ import io.rondo.cql.command.Status;
 import io.rondo.cql.command.WriteProgram;
 import io.rondo.cql.plan.Execution;
 import io.rondo.cql.plan.Plan;
+import io.rondo.cql.plan.RequestMode;
 import io.rondo.cql.plan.Result;
 import io.rondo.cql.schema.Column;
 import io.rondo.cql.schema.Schema;
@@ -55,6 +56,9 @@ public abstract sealed class CommandPlan implements Plan permits WritePlan, Tran
         }
         VolatileValues volatileValues = new VolatileValues(List.of());
         BoundWrite bound = bindOrReport(execution, volatileValues);
+        if (execution.getRequestMode() == RequestMode.IDENTIFY) {
+            throw createIdentification(bound.tokens(), getSubmitter().bindRequestId(execution));
+        }
         if (bound.tokens().length == 0) {
             execution.checkStatusToken(bound.tokens());
             execution.complete(bound.formatter().apply(new CommandResult(Status.APPLIED, 0, List.of(), null, null)));
@@ -82,6 +86,12 @@ public abstract sealed class CommandPlan implements Plan permits WritePlan, Tran
         } else {
             submission.run();
         }
+    }
+
+    /** An error, because drivers decode the rows of a prepared statement by its own columns. The plug-ins match this text. */
+    private static CqlException createIdentification(long[] tokens, @Nullable RequestId requestId) {
+        return CqlException.configuration(
+                "Transaction ID: " + (requestId == null || tokens.length == 0 ? "none" : tokens[0] + ":" + requestId));
     }
 
     /**

@@ -15,6 +15,7 @@ import io.rondo.cql.command.Volatility;
 import io.rondo.cql.command.WriteCommand;
 import io.rondo.cql.command.WriteProgram;
 import io.rondo.cql.plan.Execution;
+import io.rondo.cql.plan.RequestMode;
 import io.rondo.cql.plan.Result;
 import io.rondo.cql.plan.StampedFrame;
 import io.rondo.cql.priority.Costs;
@@ -40,6 +41,8 @@ final class Submitter {
     private enum IdSource {
         /** The ID is absent or equal in each copy, or the request writes nothing. */
         CLIENT,
+        /** The custom payload of a driver plug-in, from which generated partition keys are derived. */
+        AUTOMATIC,
         /** The result of {@code now()} or {@code uuid()}, which no client knows. */
         GENERATED,
         /** Computed from such a call or the time. It can differ between copies, and be equal for separate requests. */
@@ -86,7 +89,7 @@ final class Submitter {
             throw invalid(
                     "Arithmetic on a column requires USING REQUEST_ID, because a driver may send the request twice");
         }
-        if (requestId != null && hasVolatilePartitionKey) {
+        if (requestId != null && hasVolatilePartitionKey && findIdSource(execution) != IdSource.AUTOMATIC) {
             throw invalid(
                     "A request with an ID cannot generate its partition key, because a retry would reach another partition");
         }
@@ -113,10 +116,11 @@ final class Submitter {
      */
     long[] bindTokens(Execution execution, Consumer<CqlException> errorHandler) {
         ProgramBuilder builder = ProgramBuilder.take(execution);
+        VolatileValues volatileValues = new VolatileValues(List.of());
         ObjIntConsumer<Function<Bindings, List<Partition>>> addTokens = (binder, markerOffset) -> {
             List<Partition> partitions = List.of();
             try {
-                partitions = binder.apply(new Bindings(execution, markerOffset, builder, null));
+                partitions = binder.apply(new Bindings(execution, markerOffset, builder, volatileValues));
             } catch (CqlException e) {
                 e.throwUnlessValidationError();
                 errorHandler.accept(e);
@@ -179,6 +183,16 @@ final class Submitter {
     }
 
     private IdSource findIdSource(Execution execution) {
+        return usesAutomaticId(execution) ? IdSource.AUTOMATIC : findClauseSource(execution);
+    }
+
+    private boolean usesAutomaticId(Execution execution) {
+        return execution.getRequestMode() != RequestMode.EXPLICIT
+                && !statements.isEmpty()
+                && (requestIds.isEmpty() || findClauseSource(execution) == IdSource.GENERATED);
+    }
+
+    private IdSource findClauseSource(Execution execution) {
         for (int index = 0; index < requestIds.size() && !statements.isEmpty(); index++) {
             OffsetTerm source = requestIds.get(index);
             if (source.term().markerIndex() != Term.NO_MARKER) {
@@ -209,7 +223,10 @@ final class Submitter {
 
     @Nullable
     RequestId bindRequestId(Execution execution) {
-        byte[] uuid = execution.getRequestId();
+        if (usesAutomaticId(execution)) {
+            return RequestId.parse(execution.getRequestId());
+        }
+        byte[] uuid = execution.getRequestMode() == RequestMode.EXPLICIT ? execution.getRequestId() : null;
         for (OffsetTerm source : requestIds) {
             byte[] value = source.term().evaluateNonNull(new Bindings(execution, source.markerOffset()), "REQUEST_ID");
             if (uuid != null && !Arrays.equals(uuid, value)) {

@@ -144,11 +144,13 @@ final class Frames {
         frame.skipBytes(Integer.BYTES);
         byte[] requestId = null;
         byte[] requestToken = null;
+        byte[] requestMode = null;
         for (int count = (flags & FrameFlag.CUSTOM_PAYLOAD) == 0 ? 0 : frame.readUnsignedShort(); count > 0; count--) {
             String key = new String(ByteBufPrimitives.INSTANCE.readShortBytes(frame), StandardCharsets.ISO_8859_1);
             byte[] value = ByteBufPrimitives.readValue(frame);
             requestId = key.equals(RequestFrame.REQUEST_ID_KEY) ? value : requestId;
             requestToken = key.equals(RequestFrame.REQUEST_TOKEN_KEY) ? value : requestToken;
+            requestMode = key.equals(RequestFrame.REQUEST_MODE_KEY) ? value : requestMode;
         }
         Message message = switch (opcode) {
             case Opcode.EXECUTE -> StatementMessage.readExecute(frame);
@@ -162,7 +164,7 @@ final class Frames {
                 yield decoder.decode(frame, ByteBufPrimitives.INSTANCE);
             }
         };
-        return new RequestFrame(streamId, byteCount, requestId, requestToken, message);
+        return new RequestFrame(streamId, byteCount, requestId, requestToken, requestMode, message);
     }
 
     private static Map<Integer, Message.Codec> indexByOpcode(Message.Codec... codecs) {

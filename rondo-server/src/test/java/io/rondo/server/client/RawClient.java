@@ -66,8 +66,10 @@ final class RawClient implements AutoCloseable {
     }
 
     Message query(String text, UUID requestId) throws IOException {
-        Map<String, ByteBuffer> payload =
-                Map.of(RequestFrame.REQUEST_ID_KEY, ByteBuffer.wrap(Values.ofUuid(requestId)));
+        return queryWithPayload(text, Map.of(RequestFrame.REQUEST_ID_KEY, ByteBuffer.wrap(Values.ofUuid(requestId))));
+    }
+
+    Message queryWithPayload(String text, Map<String, ByteBuffer> payload) throws IOException {
         send(ByteBufUtil.getBytes(CODEC.encode(Frame.forRequest(4, 1, false, payload, new Query(text)))));
         return receive().message;
     }

@@ -1,0 +1,178 @@
+package io.rondo.server.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.datastax.oss.driver.api.core.uuid.Uuids;
+import com.datastax.oss.protocol.internal.Message;
+import com.datastax.oss.protocol.internal.ProtocolConstants.ErrorCode;
+import com.datastax.oss.protocol.internal.response.Error;
+import com.datastax.oss.protocol.internal.response.Result;
+import com.datastax.oss.protocol.internal.response.result.Rows;
+import io.rondo.cql.request.RequestFrame;
+import io.rondo.cql.type.Values;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class AutomaticRequestIdTest extends LoginTestBase {
+    private static final int AUTOMATIC = 1;
+    private static final int IDENTIFY = 2;
+    private static final String CREDIT = "UPDATE ks.wallets %s SET coins += 1 WHERE k = 1";
+    private static final String READ_ONLY_TRANSACTION =
+            "BEGIN TRANSACTION SELECT * FROM ks.wallets WHERE k = 1; COMMIT TRANSACTION";
+
+    private UUID automaticId = Uuids.timeBased();
+
+    @BeforeEach
+    void createTables() throws IOException {
+        runStatement(admin, "CREATE TABLE ks.wallets (k int PRIMARY KEY, coins int)");
+        runStatement(admin, "CREATE TABLE ks.events (k uuid, c timeuuid, PRIMARY KEY (k, c))");
+        runStatement(admin, "INSERT INTO ks.wallets (k, coins) VALUES (1, 0)");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "USING REQUEST_ID now()"})
+    void writeWithoutAnIdOfItsOwnAppliesOnce(String clause) throws IOException {
+        runTwice(CREDIT.formatted(clause));
+
+        assertThat(readCoins()).isEqualTo(1);
+        assertThat(readStatus(CREDIT.formatted(clause))).isEqualTo("APPLIED");
+    }
+
+    @Test
+    void clauseTakesPrecedence() throws IOException {
+        UUID clauseId = Uuids.timeBased();
+        String credit = CREDIT.formatted("USING REQUEST_ID " + clauseId);
+        runStatement(admin, credit);
+
+        runTwice(credit);
+
+        assertThat(readCoins()).isEqualTo(1);
+        assertThat(fetchTransactionId(credit)).endsWith(":" + clauseId);
+        assertError(
+                sendQuery(
+                        admin,
+                        "INSERT INTO ks.events (k, c) VALUES (uuid(), now()) USING REQUEST_ID " + clauseId,
+                        AUTOMATIC),
+                ErrorCode.INVALID,
+                "cannot generate its partition key");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"uuid()", "now()"})
+    void copiesGenerateTheSamePartitionKeys(String function) throws IOException {
+        String batch = "BEGIN BATCH " + ("INSERT INTO ks.events (k, c) VALUES (" + function + ", now());").repeat(3)
+                + " APPLY BATCH";
+
+        runTwice(batch);
+        automaticId = Uuids.timeBased();
+        runTwice(batch);
+
+        assertThat(readColumn("SELECT k FROM ks.events"))
+                .hasSize(6)
+                .doesNotHaveDuplicates()
+                .allSatisfy(key -> {
+                    UUID uuid = new UUID(key.getLong(), key.getLong());
+                    assertThat(uuid.version()).isEqualTo(function.equals("now()") ? 1 : 4);
+                    assertThat(uuid.variant()).isEqualTo(2);
+                });
+        assertThat(readStatus(batch)).isEqualTo("APPLIED");
+        runStatement(admin, "DROP TABLE ks.events");
+        runTwice(batch);
+    }
+
+    @Test
+    void timeInAPartitionKeyIsThatOfTheId() throws IOException {
+        runStatement(admin, "CREATE TABLE ks.times (k timestamp PRIMARY KEY)");
+        long millis = System.currentTimeMillis() - 60_000;
+        automaticId = Uuids.startOf(millis);
+
+        runTwice("BEGIN BATCH INSERT INTO ks.times (k) VALUES (current_timestamp());"
+                + " INSERT INTO ks.times (k) VALUES (to_timestamp(now())); APPLY BATCH");
+
+        assertThat(readColumn("SELECT k FROM ks.times"))
+                .extracting(ByteBuffer::getLong)
+                .containsExactly(millis);
+    }
+
+    /** A copy can reach a node of another release. */
+    @Test
+    void derivationOfKeysNeverChanges() throws IOException {
+        automaticId = UUID.fromString("019a0000-0000-7abc-8def-0123456789ab");
+
+        assertThat(List.of(
+                        fetchTransactionId("INSERT INTO ks.events (k, c) VALUES (uuid(), now())"),
+                        fetchTransactionId("INSERT INTO ks.events (k, c) VALUES (now(), now())")))
+                .containsExactly("-5102914050699269651:" + automaticId, "7489510760388596665:" + automaticId);
+    }
+
+    @Test
+    void statementsWithoutAnOutcomeIgnoreTheId() throws IOException {
+        for (String statement :
+                List.of("ALTER TABLE ks.t ADD w int", "TRUNCATE ks.t", "CREATE ROLE other", "SELECT * FROM ks.t")) {
+            assertThat(sendQuery(admin, statement, AUTOMATIC)).as(statement).isInstanceOf(Result.class);
+        }
+        RawClient reader = createRole("reader", "SELECT ON ks.wallets");
+
+        assertThat(sendQuery(reader, READ_ONLY_TRANSACTION, AUTOMATIC)).isInstanceOf(Rows.class);
+        assertThat(fetchTransactionId(READ_ONLY_TRANSACTION)).isEqualTo("none");
+        assertThat(fetchTransactionId("DELETE FROM ks.wallets WHERE k IN ()")).isEqualTo("none");
+    }
+
+    @Test
+    void identificationRunsNothing() throws IOException {
+        assertThat(readStatus(CREDIT.formatted(""))).isEqualTo("ABORTED");
+        assertError(sendQuery(admin, "TRUNCATE ks.wallets", IDENTIFY), ErrorCode.INVALID, "store no outcome");
+        assertError(sendQuery(createRole("guest"), CREDIT.formatted(""), IDENTIFY), ErrorCode.UNAUTHORIZED, "guest");
+
+        assertThat(readCoins()).isZero();
+    }
+
+    @Test
+    void unknownModeIsRefused() throws IOException {
+        assertError(sendQuery(admin, CREDIT.formatted(""), 200), ErrorCode.INVALID, "'request-mode' must be one byte");
+
+        assertThat(readCoins()).isZero();
+    }
+
+    private void runTwice(String statement) throws IOException {
+        for (int index = 0; index < 2; index++) {
+            assertThat(sendQuery(admin, statement, AUTOMATIC)).isInstanceOf(Result.class);
+        }
+    }
+
+    private String fetchTransactionId(String statement) throws IOException {
+        Message response = sendQuery(admin, statement, IDENTIFY);
+        assertError(response, ErrorCode.CONFIG_ERROR, "Transaction ID: ");
+        return ((Error) response).message.replace("Transaction ID: ", "");
+    }
+
+    private String readStatus(String statement) throws IOException {
+        String query = "SELECT status FROM system.transactions WHERE id = '" + fetchTransactionId(statement) + "'";
+        return UTF_8.decode(readColumn(query).getFirst()).toString();
+    }
+
+    private int readCoins() throws IOException {
+        return readColumn("SELECT coins FROM ks.wallets WHERE k = 1").getFirst().getInt();
+    }
+
+    private List<ByteBuffer> readColumn(String query) throws IOException {
+        return ((Rows) admin.query(query))
+                .getData().stream().map(List::getFirst).toList();
+    }
+
+    private Message sendQuery(RawClient client, String text, int mode) throws IOException {
+        return client.queryWithPayload(
+                text,
+                Map.of(
+                        RequestFrame.REQUEST_ID_KEY, ByteBuffer.wrap(Values.ofUuid(automaticId)),
+                        RequestFrame.REQUEST_MODE_KEY, ByteBuffer.wrap(new byte[] {(byte) mode})));
+    }
+}
