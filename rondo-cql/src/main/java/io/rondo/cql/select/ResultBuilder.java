@@ -138,9 +138,12 @@ final class ResultBuilder {
         return new Result.Rows(query.selection().columns(), rows, state);
     }
 
-    /** Ends the page after the rows so far, because a snapshot holds at most {@code maxBytes}. Throws if no page can end here. */
+    /** Whether {@link #buildShortPage} succeeds. */
+ boolean canEndPage() { return isFull() || (bound.isPaged() && lastKey != null); }
+
+/** Ends the page after the rows so far, because a snapshot holds at most {@code maxBytes}. Throws if no page can end here. */
     Result.Rows buildShortPage(int maxBytes) {
-        if (!isFull() && (!bound.isPaged() || lastKey == null)) {
+        if (!canEndPage()) {
             throw invalid(("The result needs more stored rows than the limit of %d bytes for one snapshot; "
                             + "select fewer rows, or read pages of them without an aggregate")
                     .formatted(maxBytes));

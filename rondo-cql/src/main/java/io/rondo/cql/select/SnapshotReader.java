@@ -1,5 +1,7 @@
 package io.rondo.cql.select;
 
+import io.rondo.cql.row.Partition;
+
 import io.rondo.cql.CqlException;
 import io.rondo.cql.command.BoundedDatabase;
 import io.rondo.cql.command.InputSizeCheck;
@@ -22,7 +24,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Computes a page over named partitions from a single fetch, which is a snapshot of all of them. If the limits of a
- * fetch leave the page incomplete, its rows are discarded and the fetch is repeated with higher limits.
+ * fetch leave the page incomplete, its rows are discarded and the fetch is repeated with higher limits. A page of one
+ * partition that a large fetch cannot end continues as a {@link SnapshotStream}.
  */
 final class SnapshotReader implements Callback<ReadResult> {
     /** Most reads end with one fetch of this size, which needs no reservation. */
@@ -42,7 +45,7 @@ final class SnapshotReader implements Callback<ReadResult> {
     private static final int RESERVED_BYTES_PER_TOKEN = 128 << 10;
 
     /** Most of the cost of a repeated fetch arises on threads of low priority, which measure it. */
-    private static final int LARGE_FETCH_COST_DIVISOR = 4;
+    static final int LARGE_FETCH_COST_DIVISOR = 4;
 
     private static final int GROWTH_FACTOR = 4;
 
@@ -71,6 +74,9 @@ final class SnapshotReader implements Callback<ReadResult> {
     private int reclaimCount;
     private boolean hasReservation;
     private boolean hasFailedFetch;
+
+/** Whether no fetch can supply more rows than the last one. */
+private boolean isAtFetchLimit;
 
     /** They delete the expired rows of the previous fetch, which the current one skips by higher limits. */
     private List<ReclaimCommand> deferredCommands = List.of();
@@ -160,10 +166,11 @@ final class SnapshotReader implements Callback<ReadResult> {
                         ExpiredRows.createCommands(fetchedSpans, result, ReclaimCommand.MIN_INTERVAL_ROWS, execution);
                 ExpiredRows.submitInTurn(execution.getDatabase(), commands.iterator(), _ -> {});
             }
-        } else if (fetchCount >= MAX_FETCH_COUNT) {
+        } else if (isAtFetchLimit) { new SnapshotStream(execution, query, spans).start();
+} else if (fetchCount >= MAX_FETCH_COUNT) {
             onFailure(Failure.TIMEOUT);
         } else {
-            reclaimAndFetch(result);
+            reclaimAndFetch(result, ParallelReads.countBytes(result) >= LARGE_FETCH_BYTES && needsStream(builder));
         }
     }
 
@@ -190,12 +197,13 @@ final class SnapshotReader implements Callback<ReadResult> {
     }
 
     /** Deleting a long run of expired rows takes the place of higher limits once those cannot rise. */
-    private void reclaimAndFetch(ReadResult result) {
+    private void reclaimAndFetch(ReadResult result, boolean prefersStream) {
         List<ReclaimCommand> commands = reclaimCount < MAX_RECLAIM_COUNT
                 ? ExpiredRows.createCommands(fetchedSpans, result, MIN_RECLAIMED_ROWS, execution)
                 : List.of();
         deferredCommands = canDeferDeletions(result) ? commands : List.of();
-        if (commands.isEmpty() || !deferredCommands.isEmpty()) {
+        if (commands.isEmpty() && prefersStream) { new SnapshotStream(execution, query, spans).start(); return; }
+if (commands.isEmpty() || !deferredCommands.isEmpty()) {
             fetch(result.pages());
             return;
         }
@@ -362,25 +370,34 @@ final class SnapshotReader implements Callback<ReadResult> {
             if (span.end() != null && page.isTruncated() && !builder.isPartitionComplete(span.start())) {
                 // A read that ran as a command has the lower limit of those.
                 return page.rows().size() < span.rowLimit() && pageBytes < span.byteLimit()
-                        ? builder.buildShortPage(Limits.MAX_REQUEST_BYTES)
+                        ? tryBuildShortPage(builder, Limits.MAX_REQUEST_BYTES)
                         : tryEndPage(builder, byteCount);
             }
         }
         if (result.pages().size() < fetchedSpans.size()) {
-            return builder.buildShortPage(Limits.MAX_REQUEST_BYTES);
+            return tryBuildShortPage(builder, Limits.MAX_REQUEST_BYTES);
         }
         if (isFetchTruncated) {
             boolean canFetchMore = isSmallFetch() || maxFetchBytes < MAX_PARTITION_BYTES;
-            return canFetchMore && !builder.isFull() ? null : builder.buildShortPage(maxFetchBytes);
+            return canFetchMore && !builder.isFull() ? null : tryBuildShortPage(builder, maxFetchBytes);
         }
         return fetchedSpans.size() < spans.size() ? tryEndPage(builder, byteCount) : builder.build(true);
     }
 
     private @Nullable Result tryEndPage(ResultBuilder builder, long consumedBytes) {
-        return builder.isFull() || consumedBytes >= getMaxBytes() ? builder.buildShortPage(getMaxBytes()) : null;
+        return builder.isFull() || consumedBytes >= getMaxBytes() ? tryBuildShortPage(builder, getMaxBytes()) : null;
     }
 
-    private int getMaxBytes() {
+    private @Nullable Result tryBuildShortPage(ResultBuilder builder, int maxBytes) {
+ isAtFetchLimit = needsStream(builder);
+ return isAtFetchLimit ? null : builder.buildShortPage(maxBytes);
+}
+
+private boolean needsStream(ResultBuilder builder) {
+ return !builder.canEndPage() && Partition.ofKey(spans.getFirst().start()).contains(spans.getLast().start()) && execution.getFeatureLevel().supportsRelease07() && execution.getDatabase().supportsSnapshots();
+}
+
+private int getMaxBytes() {
         return ConsistentReads.isSingleToken(spans) ? MAX_PARTITION_BYTES : Limits.MAX_REQUEST_BYTES;
     }
 

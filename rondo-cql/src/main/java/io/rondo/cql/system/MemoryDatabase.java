@@ -29,7 +29,10 @@ public final class MemoryDatabase implements Database {
     }
 
     @Override
-    public void read(List<Span> spans, Callback<ReadResult> callback) {
+    public boolean supportsSnapshots() { return false; }
+
+@Override
+public void read(List<Span> spans, Callback<ReadResult> callback) {
         callback.onSuccess(readSpans(spans));
     }
 

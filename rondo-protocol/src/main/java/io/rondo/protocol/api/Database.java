@@ -18,4 +18,7 @@ public interface Database {
     default boolean hasSeenLargeRows(long[] tokens) {
         return false;
     }
+
+/** Whether {@link #read} takes a {@link SnapshotQuery}. */
+default boolean supportsSnapshots() { return true; }
 }
