@@ -139,9 +139,11 @@ final class ResultBuilder {
     }
 
     /** Whether {@link #buildShortPage} succeeds. */
- boolean canEndPage() { return isFull() || (bound.isPaged() && lastKey != null); }
+    boolean canEndPage() {
+        return isFull() || (bound.isPaged() && lastKey != null);
+    }
 
-/** Ends the page after the rows so far, because a snapshot holds at most {@code maxBytes}. Throws if no page can end here. */
+    /** Ends the page after the rows so far, because a snapshot holds at most {@code maxBytes}. Throws if no page can end here. */
     Result.Rows buildShortPage(int maxBytes) {
         if (!canEndPage()) {
             throw invalid(("The result needs more stored rows than the limit of %d bytes for one snapshot; "

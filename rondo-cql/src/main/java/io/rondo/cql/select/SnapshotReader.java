@@ -1,7 +1,5 @@
 package io.rondo.cql.select;
 
-import io.rondo.cql.row.Partition;
-
 import io.rondo.cql.CqlException;
 import io.rondo.cql.command.BoundedDatabase;
 import io.rondo.cql.command.InputSizeCheck;
@@ -12,6 +10,7 @@ import io.rondo.cql.plan.Result;
 import io.rondo.cql.priority.Costs;
 import io.rondo.cql.reclaim.ExpiredRows;
 import io.rondo.cql.row.Limits;
+import io.rondo.cql.row.Partition;
 import io.rondo.cql.term.Bindings;
 import io.rondo.protocol.api.Callback;
 import io.rondo.protocol.api.Failure;
@@ -75,8 +74,8 @@ final class SnapshotReader implements Callback<ReadResult> {
     private boolean hasReservation;
     private boolean hasFailedFetch;
 
-/** Whether no fetch can supply more rows than the last one. */
-private boolean isAtFetchLimit;
+    /** Whether no fetch can supply more rows than the last one. */
+    private boolean isAtFetchLimit;
 
     /** They delete the expired rows of the previous fetch, which the current one skips by higher limits. */
     private List<ReclaimCommand> deferredCommands = List.of();
@@ -166,8 +165,9 @@ private boolean isAtFetchLimit;
                         ExpiredRows.createCommands(fetchedSpans, result, ReclaimCommand.MIN_INTERVAL_ROWS, execution);
                 ExpiredRows.submitInTurn(execution.getDatabase(), commands.iterator(), _ -> {});
             }
-        } else if (isAtFetchLimit) { new SnapshotStream(execution, query, spans).start();
-} else if (fetchCount >= MAX_FETCH_COUNT) {
+        } else if (isAtFetchLimit) {
+            new SnapshotStream(execution, query, spans).start();
+        } else if (fetchCount >= MAX_FETCH_COUNT) {
             onFailure(Failure.TIMEOUT);
         } else {
             reclaimAndFetch(result, ParallelReads.countBytes(result) >= LARGE_FETCH_BYTES && needsStream(builder));
@@ -202,8 +202,11 @@ private boolean isAtFetchLimit;
                 ? ExpiredRows.createCommands(fetchedSpans, result, MIN_RECLAIMED_ROWS, execution)
                 : List.of();
         deferredCommands = canDeferDeletions(result) ? commands : List.of();
-        if (commands.isEmpty() && prefersStream) { new SnapshotStream(execution, query, spans).start(); return; }
-if (commands.isEmpty() || !deferredCommands.isEmpty()) {
+        if (commands.isEmpty() && prefersStream) {
+            new SnapshotStream(execution, query, spans).start();
+            return;
+        }
+        if (commands.isEmpty() || !deferredCommands.isEmpty()) {
             fetch(result.pages());
             return;
         }
@@ -389,15 +392,19 @@ if (commands.isEmpty() || !deferredCommands.isEmpty()) {
     }
 
     private @Nullable Result tryBuildShortPage(ResultBuilder builder, int maxBytes) {
- isAtFetchLimit = needsStream(builder);
- return isAtFetchLimit ? null : builder.buildShortPage(maxBytes);
-}
+        isAtFetchLimit = needsStream(builder);
+        return isAtFetchLimit ? null : builder.buildShortPage(maxBytes);
+    }
 
-private boolean needsStream(ResultBuilder builder) {
- return !builder.canEndPage() && Partition.ofKey(spans.getFirst().start()).contains(spans.getLast().start()) && execution.getFeatureLevel().supportsRelease07() && execution.getDatabase().supportsSnapshots();
-}
+    private boolean needsStream(ResultBuilder builder) {
+        return !builder.canEndPage()
+                && Partition.ofKey(spans.getFirst().start())
+                        .contains(spans.getLast().start())
+                && execution.getFeatureLevel().supportsRelease07()
+                && execution.getDatabase().supportsSnapshots();
+    }
 
-private int getMaxBytes() {
+    private int getMaxBytes() {
         return ConsistentReads.isSingleToken(spans) ? MAX_PARTITION_BYTES : Limits.MAX_REQUEST_BYTES;
     }
 

@@ -1,5 +1,7 @@
 package io.rondo.cql.select;
 
+import static java.util.Objects.requireNonNull;
+
 import io.rondo.cql.CqlException;
 import io.rondo.cql.plan.Execution;
 import io.rondo.cql.priority.Costs;
@@ -15,7 +17,6 @@ import io.rondo.protocol.row.Span;
 import java.util.ArrayDeque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNull;
 
 /**
  * Computes a page of one partition that needs more rows than a fetch should hold, such as an aggregate. A replica keeps a snapshot of
@@ -38,7 +39,8 @@ final class SnapshotStream implements Callback<ReadResult> {
     SnapshotStream(Execution execution, BoundQuery query, List<Span> selectedSpans) {
         this.execution = execution;
         builder = ResultBuilder.take(query);
-        selectedSpans.forEach(span -> spans.add(PartitionSpans.limit(span, query.query().isReversed(), Span.UNLIMITED, Span.UNLIMITED)));
+        selectedSpans.forEach(span ->
+                spans.add(PartitionSpans.limit(span, query.query().isReversed(), Span.UNLIMITED, Span.UNLIMITED)));
         deadlineMicros = execution.getClock().getMonotonicMicros() + ScanReader.TIMEOUT_MICROS;
     }
 
@@ -111,7 +113,9 @@ final class SnapshotStream implements Callback<ReadResult> {
     /** If this fails, the snapshot expires. */
     private void closeSnapshot() {
         if (openResult != null) {
-            execution.getDatabase().read(SnapshotQuery.encodeClose(SnapshotQuery.decodeHandle(openResult)), Callbacks.ignore());
+            execution
+                    .getDatabase()
+                    .read(SnapshotQuery.encodeClose(SnapshotQuery.decodeHandle(openResult)), Callbacks.ignore());
         }
     }
 }

@@ -29,10 +29,12 @@ public final class MemoryDatabase implements Database {
     }
 
     @Override
-    public boolean supportsSnapshots() { return false; }
+    public boolean supportsSnapshots() {
+        return false;
+    }
 
-@Override
-public void read(List<Span> spans, Callback<ReadResult> callback) {
+    @Override
+    public void read(List<Span> spans, Callback<ReadResult> callback) {
         callback.onSuccess(readSpans(spans));
     }
 

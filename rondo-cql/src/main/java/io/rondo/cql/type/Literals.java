@@ -79,6 +79,9 @@ public final class Literals {
 
     /** The value of {@code literal} for the receiver {@code name} of {@code type}. */
     public static byte[] parseAs(Literal literal, String name, DataType type) {
+        if (type instanceof TupleType tuple && literal.kind() == Literal.Kind.STRING) {
+            return TupleText.parseTuple(tuple, literal.text());
+        }
         if (!(type instanceof NativeType scalar) || !accepts(scalar, literal.kind())) {
             throw invalid("Invalid %s constant (%.100s) for \"%s\" of type %s"
                     .formatted(literal.kind(), literal.text(), name, type));

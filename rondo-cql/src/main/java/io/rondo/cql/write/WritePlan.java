@@ -2,6 +2,7 @@ package io.rondo.cql.write;
 
 import static io.rondo.cql.CqlException.invalid;
 
+import io.rondo.cql.Features;
 import io.rondo.cql.command.CommandResult;
 import io.rondo.cql.command.RowTarget;
 import io.rondo.cql.command.WriteProgram;
@@ -33,6 +34,10 @@ public final class WritePlan extends CommandPlan {
     private final List<ColumnSpec> variables;
     private final List<Submitter.OffsetTerm> requestIds;
     private final Submitter submitter;
+
+    /** Whether this is a batch with counters that Cassandra refuses, because it may be repeated. */
+    private final boolean mixesCounters;
+
     private final Supplier<PlanSource> source;
     private final @Nullable ConditionalResults conditionalResults;
 
@@ -47,9 +52,7 @@ public final class WritePlan extends CommandPlan {
         this.variables = variables;
         this.requestIds = requestIds;
         List<WriteStatement> statements = entries.stream().map(Entry::statement).toList();
-        if (batchKind != null) {
-            checkCounters(statements, batchKind);
-        }
+        mixesCounters = batchKind != null && checkCounters(statements, batchKind);
         submitter = new Submitter(
                 statements,
                 index -> entries.get(index).markerOffset(),
@@ -148,6 +151,13 @@ public final class WritePlan extends CommandPlan {
 
     @Override
     BoundWrite bind(Execution execution, ProgramBuilder builder, VolatileValues volatileValues) {
+        if (mixesCounters) {
+            if (submitter.bindRequestId(execution) == null) {
+                throw invalid(
+                        "Counter updates need a batch with USING REQUEST_ID, or a COUNTER or UNLOGGED batch of their own");
+            }
+            Features.checkAvailable(execution.getFeatureLevel(), "A counter table in an ordinary batch");
+        }
         ConditionalResults results = conditionalResults;
         for (int index = 0; index < entries.size(); index++) {
             LowPriorityThread.pauseIfDue();
@@ -191,14 +201,14 @@ public final class WritePlan extends CommandPlan {
         return new WritePlan(entries, scope.getVariables(), requestIds, batchKind, () -> source);
     }
 
-    private static void checkCounters(List<WriteStatement> statements, DataStatement.Batch.Kind kind) {
+    /** Returns {@link #mixesCounters}. */
+    private static boolean checkCounters(List<WriteStatement> statements, DataStatement.Batch.Kind kind) {
         boolean hasCounters = statements.stream().anyMatch(WriteStatement::isOnCounterTable);
         boolean hasOthers = !statements.stream().allMatch(WriteStatement::isOnCounterTable);
-        if (hasCounters && (hasOthers || kind == DataStatement.Batch.Kind.LOGGED)) {
-            throw invalid("Counter updates need a COUNTER or UNLOGGED batch of their own");
-        }
+
         if (hasOthers && kind == DataStatement.Batch.Kind.COUNTER) {
             throw invalid("Cannot include a non-counter statement in a counter batch");
         }
+        return hasCounters && (hasOthers || kind == DataStatement.Batch.Kind.LOGGED);
     }
 }

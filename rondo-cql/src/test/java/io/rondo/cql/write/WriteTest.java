@@ -16,8 +16,10 @@ import io.rondo.cql.type.ListType;
 import io.rondo.cql.type.NativeType;
 import io.rondo.cql.type.Values;
 import io.rondo.protocol.api.Failure;
+import io.rondo.protocol.ring.FeatureLevel;
 import java.util.Collections;
 import java.util.List;
+import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -227,5 +229,36 @@ final class WriteTest {
         }
 
         assertThat(session.run("SELECT owner FROM bags WHERE k IN (1, 2)")).containsExactly("'new'", "'new'", "'old'");
+    }
+
+    @Test
+    void batchWithRequestIdMixesCountersAndAppliesOnce() {
+        session.run("INSERT INTO wallets (player, coins) VALUES (1, 5)");
+        session.run("UPDATE visits SET total += 1 WHERE page = 'old'");
+        String batch = """
+    BEGIN BATCH
+      DELETE FROM wallets WHERE player = 1 IF EXISTS;
+      DELETE FROM visits WHERE page = 'old';
+      UPDATE visits SET total += 1 WHERE page = 'deleted';
+    APPLY BATCH""";
+        UUID id = session.createRequestId();
+        session.assertInvalid(batch, "USING REQUEST_ID");
+        session.setFeatureLevel(FeatureLevel.PREVIOUS);
+        assertThatThrownBy(() -> session.runWithPayload(batch, id)).hasMessageContaining("0.7.0");
+        session.setFeatureLevel(FeatureLevel.LATEST);
+
+        assertThat(session.runWithPayload(batch, id)).containsExactly("true");
+        assertThat(session.runWithPayload(batch, id)).containsExactly("true");
+        assertThat(session.runWithPayload(batch, session.createRequestId())).containsExactly("false, 0");
+        assertThat(session.run("SELECT * FROM visits")).containsExactly("'deleted', 1");
+    }
+
+    @Test
+    void tupleCanBeWrittenAsString() {
+        session.define("CREATE TABLE t (k int PRIMARY KEY, v tuple<int, text, blob, frozen<tuple<int, int>>>)");
+        session.run("INSERT INTO t (k, v) VALUES (1, '@:a\\:b\\@c:ff:3\\:4')");
+        assertThat(session.run("SELECT v FROM t")).containsExactly("[null, 'a:b@c', '0xff', [3, 4]]");
+        session.assertInvalid("INSERT INTO t (k, v) VALUES (1, '1:a:ff:1:2')", "5 fields");
+        session.assertInvalid("INSERT INTO t (k, v) VALUES (1, 'a')", "Cannot parse 'a'");
     }
 }

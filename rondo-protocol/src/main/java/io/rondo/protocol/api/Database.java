@@ -19,6 +19,8 @@ public interface Database {
         return false;
     }
 
-/** Whether {@link #read} takes a {@link SnapshotQuery}. */
-default boolean supportsSnapshots() { return true; }
+    /** Whether {@link #read} takes a {@link SnapshotQuery}. */
+    default boolean supportsSnapshots() {
+        return true;
+    }
 }
