@@ -17,7 +17,12 @@ class UpgradeTest {
 
     @Test
     void upgradeIsCompleteOnceEveryNodeHasRegisteredItsRelease() {
-        assertThat(cluster.checker.states.firstEntry().getValue().isUpgradeComplete())
+        assertThat(cluster.checker
+                        .states
+                        .firstEntry()
+                        .getValue()
+                        .getFeatureLevel()
+                        .supportsRelease07())
                 .isTrue();
         cluster.getNode(3).kill();
         // Release 0.4.0 writes the state without its last list: a count and three releases. Nor has it the 16 bytes
@@ -26,11 +31,13 @@ class UpgradeTest {
         byte[] bytes = register.getCached().bytes();
         register.compareAndSet(1, Arrays.copyOf(bytes, bytes.length - 20), new Answer<>());
         cluster.events.runFor(30 * SECOND);
-        assertThat(cluster.getNewestState().isUpgradeComplete()).isFalse();
+        assertThat(cluster.getNewestState().getFeatureLevel().supportsRelease07())
+                .isFalse();
 
         cluster.getNode(3).start();
 
-        cluster.waitUntil(10 * SECOND, () -> cluster.getNewestState().isUpgradeComplete());
+        cluster.waitUntil(
+                10 * SECOND, () -> cluster.getNewestState().getFeatureLevel().supportsRelease07());
     }
 
     @Test

@@ -256,8 +256,7 @@ final class Components {
                 rowStore,
                 state,
                 watermarks,
-                waits,
-                reader);
+                waits);
         scrubber = new Scrubber(self, settings, ring, scheduler, outbox, observer, state, rowRepair);
         learner = new Learner(self, ring, outbox, observer, state, waits, effect -> {
             rowSource.onApplied(effect);

@@ -24,7 +24,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -96,7 +95,6 @@ public final class Backup {
 
     public Manifest writeBackup() throws IOException, InterruptedException {
         Survey survey = surveyCluster();
-        checkReleases(survey);
         Ranges ranges = new Ranges(survey.metadata().dataRangeCount());
         createDirectory();
         try (ScheduledExecutorService renewer = Executors.newSingleThreadScheduledExecutor()) {
@@ -117,37 +115,6 @@ public final class Backup {
         } finally {
             sendLeaseRequests("release");
             Files.delete(directory.resolve(LOCK_FILE));
-        }
-    }
-
-    /** Nodes of release 0.4.0 take no part in a {@link PointRound}, which would fail only after all rows have been copied. */
-    private void checkReleases(Survey survey) throws IOException {
-        Set<Integer> legacyIds = ConcurrentHashMap.newKeySet();
-        try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
-            survey.cluster().nodes().stream()
-                    .filter(ClusterStatus.Member::isUp)
-                    .forEach(member -> executor.execute(() -> {
-                        if (runsRelease04(member)) {
-                            legacyIds.add(member.id());
-                        }
-                    }));
-        }
-        Set<Integer> otherIds = survey.cluster().nodes().stream()
-                .map(ClusterStatus.Member::id)
-                .filter(nodeId -> !legacyIds.contains(nodeId))
-                .collect(Collectors.toSet());
-        if (!legacyIds.isEmpty() && !PointRound.isQuorum(survey.ring(), otherIds)) {
-            throw new IOException("the nodes " + new TreeSet<>(legacyIds) + " run release 0.4.0; back up with the"
-                    + " 'rondo' command of that release before the upgrade, or with this one after it");
-        }
-    }
-
-    /** False if {@code member} does not answer. */
-    private boolean runsRelease04(ClusterStatus.Member member) {
-        try {
-            return client.getClusterStatus(member.getAdminAddress()).clusterMicros() == 0;
-        } catch (IOException e) {
-            return false;
         }
     }
 
@@ -321,9 +288,7 @@ public final class Backup {
             ClusterStatus cluster = client.getClusterStatus(contact);
             RingStatus ring = client.getRing(contact);
             BackupMetadata metadata = readMetadata(contact);
-            RingStatus plannedRing = metadata.hasRelease06Source()
-                    ? client.sendRequest(contact, "backup/planned-ring", null, RingStatus.class)
-                    : ring;
+            RingStatus plannedRing = client.sendRequest(contact, "backup/planned-ring", null, RingStatus.class);
             return new Survey(cluster, ring, plannedRing, metadata);
         });
         if (survey.metadata().decodeSchema().isRestoring()) {

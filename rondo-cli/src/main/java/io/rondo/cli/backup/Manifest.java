@@ -24,7 +24,7 @@ import java.util.UUID;
 public record Manifest(
         UUID clusterId, long pointMicros, long wallClockMicros, BackupMetadata metadata, List<RangeFiles> ranges) {
     private static final String FILE_NAME = "manifest.json";
-    private static final int FORMAT_VERSION = 4;
+    private static final int FORMAT_VERSION = 5;
 
     /** The size and the SHA-256 hash, in hexadecimal, of a file. */
     public record FileDigest(long byteCount, String sha256) {}
@@ -71,7 +71,6 @@ public record Manifest(
     }
 
     void write(Path directory) throws IOException {
-        // The backup before an upgrade is the way back to release 0.5.0.
-        RecordFile.write(directory.resolve(FILE_NAME), metadata.hasRelease06Source() ? FORMAT_VERSION : 3, this);
+        RecordFile.write(directory.resolve(FILE_NAME), FORMAT_VERSION, this);
     }
 }

@@ -63,7 +63,6 @@ class BackupTest {
     private volatile byte @Nullable [] portableCursor;
     private volatile boolean isRestoring;
     private volatile List<Integer> plannedReplicas = REPLICAS;
-    private volatile List<Integer> legacyNodeIds = List.of();
     private volatile long clusterMicros = 1;
     private volatile long outageEndMicros;
     private volatile long refusedHoldId;
@@ -177,23 +176,6 @@ class BackupTest {
     }
 
     @Test
-    void refusesMajorityOfRelease04BeforeItCopiesRows(@TempDir Path directory) {
-        legacyNodeIds = List.of(2, 3);
-
-        assertThatIOException()
-                .isThrownBy(() -> writeBackup(directory))
-                .withMessageContaining("the nodes [2, 3] run release 0.4.0");
-        assertThat(directory).isEmptyDirectory();
-    }
-
-    @Test
-    void acceptsMinorityOfRelease04(@TempDir Path directory) throws Exception {
-        legacyNodeIds = List.of(3);
-
-        assertThat(backUpRows(directory)).hasSize(RANGE_COUNT);
-    }
-
-    @Test
     void refusesClusterWithUnfinishedRestore(@TempDir Path directory) {
         isRestoring = true;
         assertThatIOException().isThrownBy(() -> backUpRows(directory)).withMessageContaining("restore is running");
@@ -233,7 +215,7 @@ class BackupTest {
                         0,
                         0,
                         0,
-                        legacyNodeIds.contains(nodeId) ? 0 : clusterMicros,
+                        clusterMicros,
                         0,
                         members,
                         List.of());

@@ -5,7 +5,6 @@ import io.rondo.membership.state.ClusterState;
 import io.rondo.membership.state.Liveness;
 import io.rondo.membership.state.LossReport.RangeLoss;
 import io.rondo.membership.state.Node;
-import io.rondo.membership.state.NodeDescriptor;
 import io.rondo.membership.state.NodeState;
 import io.rondo.protocol.ring.NodeSet;
 import io.rondo.protocol.ring.Placement;
@@ -66,7 +65,7 @@ record LossRules(ClusterState state, NodeSet lostIds, BitSet damagedRanges) {
         for (int range : findRanges().stream().toArray()) {
             if (hasNoCopy(range) && listEmptyRangeHosts().isEmpty()) {
                 return "range " + range + " has lost all of its replicas " + state.getReplicas(range)
-                        + ", and only an active node of release 0.6.0 or later can recreate it";
+                        + ", and only an active node can recreate it";
             }
         }
         // Without consensus, two nodes could force two different states.
@@ -149,11 +148,9 @@ record LossRules(ClusterState state, NodeSet lostIds, BitSet damagedRanges) {
         return placement.source().union(placement.target()).stream().allMatch(this::isLost);
     }
 
-    /** An earlier release would wait for a copy of the range. */
     private List<Node> listEmptyRangeHosts() {
         return getRemainingNodes().stream()
-                .filter(node ->
-                        node.state() == NodeState.ACTIVE && node.descriptor().release() >= NodeDescriptor.RELEASE_0_6)
+                .filter(node -> node.state() == NodeState.ACTIVE)
                 .toList();
     }
 

@@ -135,11 +135,10 @@ final class MoveRules {
 
     /**
      * Whether the metadata range goes from three replicas to five in one move. Four would lose their majority with two nodes, and could
-     * then publish no cancellation. A driver of an earlier release would wait for the first joiner only.
+     * then publish no cancellation.
      */
     private boolean growsByTwo(int range, NodeSet source) {
         return range == state.topology().ranges().getMetadataRange()
-                && state.supportsRelease06()
                 && source.size() == 3
                 && getGoal(range).size() == 5
                 && source.stream().allMatch(getGoal(range)::contains);

@@ -66,8 +66,6 @@ public final class ClockEstimator {
         samples.onStateChange(state);
         confirmation.onStateChange(state);
         rebaseWindow.onStateChange(state);
-        clock.setUpgradeComplete(state.isUpgradeComplete());
-        clock.setSupportsRelease06(state.supportsRelease06());
     }
 
     /** The value of {@link Ping#promisedBallot}. */
@@ -204,20 +202,21 @@ public final class ClockEstimator {
      * wins, and so does a later minority as far as the wall clocks confirm it.
      */
     private long computeCommonOrigin() {
-        long medianMicros = Samples.selectMedian(computeZoneOrigins(_ -> true), Long.MAX_VALUE);
-        long latestMicros = Collections.max(computeZoneOrigins(sample -> !sample.isLegacy()));
+        List<Long> zoneOrigins = computeZoneOrigins();
+        long medianMicros = Samples.selectMedian(zoneOrigins, Long.MAX_VALUE);
+        long latestMicros = Collections.max(zoneOrigins);
         return Math.max(medianMicros, Math.min(latestMicros, getSlewTargetMicros()));
     }
 
     /** A peer that is unconfirmed, or has not settled the same ballot, will follow this node, and counts with its time. */
-    private List<Long> computeZoneOrigins(Predicate<Sample> filter) {
+    private List<Long> computeZoneOrigins() {
         long ownMicros = clock.getOriginMicros();
         Predicate<ClockState> isSameTime =
                 state -> state.ballot() == settlement.getBallot() && state.status() == Status.SETTLED;
         return samples
                 .groupByZone(
                         ownMicros,
-                        filter.and(Sample::hasClusterTime),
+                        Sample::hasClusterTime,
                         sample -> sample.isConfirmed() && sample.matchesState(isSameTime)
                                 ? sample.clampOrigin(ownMicros)
                                 : ownMicros)

@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
  * Runs {@code admin step-clock}. It succeeds once a majority of every range has stored the new time, and no node can use the old one
  * any more.
  *
- * <p>A step adds {@link ClockGaps}, which spare the cells that are newer than the outage. Without a majority of every range, or beside
- * an earlier release, it advances continuous time instead, by a ballot of the {@link Settlement}. That counts for every cell.
+ * <p>A step adds {@link ClockGaps}, which spare the cells that are newer than the outage. Without a majority of every range,
+ * it advances continuous time instead, by a ballot of the {@link Settlement}. That counts for every cell.
  */
 public final class ClockStepper {
     private static final long POLL_INTERVAL_MICROS = 50_000;
@@ -88,8 +88,6 @@ public final class ClockStepper {
                         : "cluster time has advanced" + description);
         if (!clock.isTrusted()) {
             callback.accept(AdminResult.refuse("this node has no cluster time yet"));
-        } else if (samples.stream().anyMatch(Sample::isLegacy)) {
-            callback.accept(AdminResult.refuse("some nodes run release 0.4.0; finish the upgrade first"));
         } else if (targetMicros.isEmpty() && !calendar.isUnanimous()) {
             callback.accept(AdminResult.refuse(
                     "the wall clocks of the zones differ by more than 1 s, or no second zone answers;"
@@ -116,7 +114,7 @@ public final class ClockStepper {
 
     private String describeExpiry(long targetOriginMicros) {
         List<Gap> gaps = GapPlanner.planGaps(clock, lagHistory.getLevels(), targetOriginMicros, 0);
-        return clock.supportsRelease06() && !gaps.isEmpty()
+        return !gaps.isEmpty()
                 ? "Cells that were written after "
                         + TimeFormat.formatInstant(gaps.getLast().outageMicros())
                         + " would keep their TTL, except with --without-majority. Older cells would lose up to the whole step."
@@ -128,7 +126,6 @@ public final class ClockStepper {
         private final long originMicros;
 
         private final GapWriter gapWriter;
-        private final boolean supportsGaps = clock.supportsRelease06();
         private final StepMode mode;
         private final Consumer<Node> exchangePings;
         private final AdminResult success;
@@ -154,7 +151,7 @@ public final class ClockStepper {
         }
 
         void start() {
-            if (!supportsGaps || isTargetReached()) {
+            if (isTargetReached()) {
                 advanceContinuousTime();
             } else if (mode == StepMode.WITH_MAJORITY) {
                 settlement.requestBallot();
@@ -213,8 +210,7 @@ public final class ClockStepper {
                     && settlement.maySkipLegacyWait(getContinuousOriginMicros(), startMicros)) {
                 settlement.forceTime(getContinuousOriginMicros());
             }
-            boolean needsSurvey = supportsGaps
-                    && !isTargetReached()
+            boolean needsSurvey = !isTargetReached()
                     && !isWritingGaps
                     && (mode == StepMode.WITHOUT_MAJORITY || !settlement.needsBallot());
             if (needsSurvey && !stepAfterSurvey()) {

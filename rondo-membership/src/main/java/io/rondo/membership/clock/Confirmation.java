@@ -1,7 +1,5 @@
 package io.rondo.membership.clock;
 
-import static java.util.Objects.requireNonNull;
-
 import io.rondo.membership.message.ClockState;
 import io.rondo.membership.runtime.ClusterClock;
 import io.rondo.membership.runtime.Context;
@@ -64,7 +62,7 @@ final class Confirmation {
         }
         for (Sample sample : samples.getAll()) {
             ClockState state = sample.pong().clockState();
-            if (state != null && hasReachedOwnTime(sample, ballot)) {
+            if (hasReachedOwnTime(sample, ballot)) {
                 limitMicros = Math.max(limitMicros, state.limitMicros());
             }
         }
@@ -77,12 +75,10 @@ final class Confirmation {
      */
     ClusterClock.@Nullable PeerTime findFallbackTime() {
         return samples.stream()
-                .filter(sample -> !sample.isLegacy()
-                        && sample.isConfirmed()
-                        && sample.pong().clusterMicros() >= clock.getLimitMicros())
+                .filter(sample -> sample.isConfirmed() && sample.pong().clusterMicros() >= clock.getLimitMicros())
                 .map(sample -> new ClusterClock.PeerTime(
                         sample.getLowestOriginMicros(),
-                        requireNonNull(sample.pong().clockState()).limitMicros()))
+                        sample.pong().clockState().limitMicros()))
                 .filter(time -> time.originMicros() + context.getNowMicros() < time.limitMicros())
                 .max(Comparator.comparingLong(ClusterClock.PeerTime::limitMicros))
                 .orElse(null);

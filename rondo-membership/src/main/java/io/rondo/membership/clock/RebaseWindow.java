@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.rondo.membership.runtime.ClusterClock;
 import io.rondo.membership.runtime.Context;
 import io.rondo.membership.state.ClusterState;
+import io.rondo.membership.state.NodeDescriptor;
 
 /**
  * Stores whether the engines may rebase ranges: from a state with a node of release 0.4.0 until they have run with a settled time after
@@ -19,6 +20,7 @@ final class RebaseWindow {
     private final Context context;
     private final ClusterClock clock;
     private int passedCheckCount;
+    private boolean hasRelease04Member;
 
     RebaseWindow(Context context) {
         this.context = context;
@@ -29,7 +31,8 @@ final class RebaseWindow {
     }
 
     void onStateChange(ClusterState state) {
-        if (!state.isUpgradeComplete() && !clock.mayHaveLegacyTimestamps()) {
+        hasRelease04Member = state.hasReleaseBefore(NodeDescriptor.RELEASE_0_5);
+        if (hasRelease04Member && !clock.mayHaveLegacyTimestamps()) {
             context.files.write(FILE_NAME, buffer -> buffer.writeBoolean(true));
             openWindow();
         }
@@ -55,8 +58,7 @@ final class RebaseWindow {
     }
 
     private void closeWindowIfDue() {
-        passedCheckCount =
-                clock.isUpgradeComplete() && clock.isSettled() && clock.isConfirmed() ? passedCheckCount + 1 : 0;
+        passedCheckCount = !hasRelease04Member && clock.isSettled() && clock.isConfirmed() ? passedCheckCount + 1 : 0;
         if (passedCheckCount < REQUIRED_CHECK_COUNT) {
             scheduleCheck();
         } else {

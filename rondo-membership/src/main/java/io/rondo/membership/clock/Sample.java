@@ -18,15 +18,9 @@ record Sample(String zone, long wallOriginMicros, long wallErrorMicros, Pong pon
         return pong.clusterMicros() != 0;
     }
 
-    /** Whether the peer runs release 0.4.0, whose cluster time steps to the wall clocks. */
-    boolean isLegacy() {
-        return pong.clockState() == null;
-    }
-
-    /** Whether the peer has a cluster time whose state matches {@code filter}. Release 0.4.0 has no state, and always matches. */
+    /** Whether the peer has a cluster time whose state matches {@code filter}.  */
     boolean matchesState(Predicate<ClockState> filter) {
-        ClockState state = pong.clockState();
-        return hasClusterTime() && (state == null || filter.test(state));
+        return hasClusterTime() && filter.test(pong.clockState());
     }
 
     boolean isConfirmed() {

@@ -139,8 +139,7 @@ final class Settlement {
             return OptionalLong.empty();
         }
         return samples.stream()
-                .filter(sample -> !sample.isLegacy()
-                        && !sample.isPrecise()
+                .filter(sample -> !sample.isPrecise()
                         && sample.isConfirmed()
                         && sample.matchesState(peer -> peer.status() == Status.SETTLED && peer.ballot() == ballot))
                 .mapToLong(sample -> Math.max(0, sample.getHighestOriginMicros() - clock.getOriginMicros()))
@@ -162,13 +161,6 @@ final class Settlement {
             return;
         }
         ClockState peer = sample.pong().clockState();
-        if (peer == null) {
-            if (!clock.isTrusted()
-                    || (status == Status.RESUMED && sample.getHighestOriginMicros() >= clock.getOriginMicros())) {
-                adoptTime(sample, ballot, Status.SETTLED);
-            }
-            return;
-        }
         promiseBallot(Math.max(peer.ballot(), peer.promisedBallot()));
         if (!clock.isTrusted()) {
             adoptTime(sample, peer.ballot(), peer.status());
@@ -223,7 +215,7 @@ final class Settlement {
         long originMicros = clock.getOriginMicros();
         for (Sample sample : samples.getAll()) {
             ClockState peer = sample.pong().clockState();
-            if (peer != null && sample.hasClusterTime() && peer.ballot() >= highestBallot) {
+            if (sample.hasClusterTime() && peer.ballot() >= highestBallot) {
                 long peerMicros = sample.isPrecise()
                         ? sample.estimateOrigin(clock.getOriginMicros())
                         : sample.getLowestOriginMicros();

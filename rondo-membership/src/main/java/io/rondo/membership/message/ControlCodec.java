@@ -72,17 +72,15 @@ public final class ControlCodec {
                                 .writeLong(pong.wallMicros())
                                 .writeLong(pong.clusterMicros());
                         writeVersions(buffer, pong.versions());
-                        if (pong.clockState() != null) {
-                            pong.clockState().writeTo(buffer);
-                            writeOptionalFields(buffer, pong);
-                        }
+                        pong.clockState().writeTo(buffer);
+                        writeOptionalFields(buffer, pong);
                     },
                     buffer -> new Pong(
                             buffer.readLong(),
                             buffer.readLong(),
                             buffer.readLong(),
                             readVersions(buffer),
-                            buffer.isReadable() ? ClockState.readFrom(buffer) : null,
+                            ClockState.readFrom(buffer),
                             readWallOffset(buffer),
                             buffer.isReadable() && buffer.readBoolean(),
                             buffer.isReadable() ? Wire.readIntVarint(buffer) : 0)),
@@ -177,7 +175,7 @@ public final class ControlCodec {
                             buffer.readLong(),
                             buffer.readInt(),
                             Encoding.readUuid(buffer),
-                            Encoding.readDescriptor(buffer).withRelease(readRelease(buffer)))),
+                            Encoding.readDescriptor(buffer).withRelease(Wire.readIntVarint(buffer)))),
             new Format<>(
                     SurveyRequest.class,
                     (buffer, request) -> buffer.writeLong(request.requestId()),
@@ -285,11 +283,7 @@ public final class ControlCodec {
         UUID hostId = Encoding.readUuid(buffer);
         NodeDescriptor descriptor = Encoding.readDescriptor(buffer);
         int replacedNodeId = buffer.readInt();
-        return new JoinRequest(hostId, descriptor.withRelease(readRelease(buffer)), replacedNodeId);
-    }
-
-    private static int readRelease(ByteBuf buffer) {
-        return buffer.isReadable() ? Wire.readIntVarint(buffer) : NodeDescriptor.LEGACY_RELEASE;
+        return new JoinRequest(hostId, descriptor.withRelease(Wire.readIntVarint(buffer)), replacedNodeId);
     }
 
     private static void writeVersions(ByteBuf buffer, List<Long> versions) {
@@ -345,12 +339,9 @@ public final class ControlCodec {
         Wire.writeVarint(buffer, status.pendingCount());
     }
 
-    /** Releases up to 0.5.0 end the message before the applied bounds. */
     private static List<RangeStatus> readSurveyStatuses(ByteBuf buffer) {
         List<RangeStatus> statuses = new ArrayList<>(Wire.readList(buffer, ControlCodec::readRangeStatus));
-        if (buffer.isReadable()) {
-            statuses.replaceAll(status -> status.withAppliedBound(Wire.readVarint(buffer)));
-        }
+        statuses.replaceAll(status -> status.withAppliedBound(Wire.readVarint(buffer)));
         return statuses;
     }
 

@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.UUID;
-import org.jspecify.annotations.Nullable;
 
 /** A message between memberships. Lists named {@code versions} or {@code revisions} have one entry for each register. */
 public sealed interface ControlMessage {
@@ -27,7 +26,6 @@ public sealed interface ControlMessage {
      * Answers {@link Ping}.
      *
      * @param clusterMicros the continuous time of the sender, or 0 while it has none
-     * @param clockState null from release 0.4.0, whose message ends before that field
      * @param wallOffsetMillis how far {@code wallMicros} is ahead of the sender's calendar time, if it has established one
      * @param isCalendarProvisional whether a zone that the sender has not reached may refute that calendar time
      * @param gapEpoch the epoch of the last clock gap that the sender knows, or 0
@@ -37,7 +35,7 @@ public sealed interface ControlMessage {
             long wallMicros,
             long clusterMicros,
             List<Long> versions,
-            @Nullable ClockState clockState,
+            ClockState clockState,
             OptionalLong wallOffsetMillis,
             boolean isCalendarProvisional,
             int gapEpoch)
@@ -59,7 +57,7 @@ public sealed interface ControlMessage {
     record PingRequest() implements ControlMessage {}
 
     /**
-     * Asks when the lag of cluster time has arisen. Since release 0.6.0.
+     * Asks when the lag of cluster time has arisen.
      *
      * @param preparedEpoch the epoch in whose successor the sender will try to add gaps, or 0. The receiver stores the highest.
      */
@@ -115,7 +113,7 @@ public sealed interface ControlMessage {
     record IdentityReply(long requestId, int hostIndex, UUID hostId, NodeDescriptor descriptor)
             implements ControlMessage {}
 
-    /** Tells whether a node has answered its clients. Since release 0.6.0. */
+    /** Tells whether a node has answered its clients.  */
     sealed interface ResponseMessage extends ControlMessage {}
 
     record ResponseStatusRequest(WriteOrigin origin) implements ResponseMessage {}

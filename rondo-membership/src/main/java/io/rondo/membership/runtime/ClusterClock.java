@@ -32,8 +32,6 @@ public final class ClusterClock implements Clock {
     private volatile boolean isSettled;
     private volatile boolean isTrusted;
     private volatile boolean isCalendarEstablished;
-    private volatile boolean isUpgradeComplete;
-    private volatile boolean supportsRelease06;
     private volatile boolean mayHaveLegacyTimestamps;
 
     public ClusterClock(SystemClock system) {
@@ -120,16 +118,6 @@ public final class ClusterClock implements Clock {
 
     public void setCheckedWallOrigin(long micros) {
         checkedWallOriginMicros = micros;
-    }
-
-    @Override
-    public boolean isUpgradeComplete() {
-        return isUpgradeComplete;
-    }
-
-    @Override
-    public boolean supportsRelease06() {
-        return supportsRelease06;
     }
 
     @Override
@@ -227,14 +215,6 @@ public final class ClusterClock implements Clock {
 
     public void setSettled(boolean isNowSettled) {
         isSettled = isNowSettled;
-    }
-
-    public void setUpgradeComplete(boolean isComplete) {
-        isUpgradeComplete = isComplete;
-    }
-
-    public void setSupportsRelease06(boolean isSupported) {
-        supportsRelease06 = isSupported;
     }
 
     public void setCalendarOrigin(long micros) {

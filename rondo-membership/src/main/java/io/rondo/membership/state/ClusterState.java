@@ -90,19 +90,10 @@ public record ClusterState(
                 && Move.countRemaining(topology.placements(), plan.goals()) == 0;
     }
 
-    /** Whether no member runs release 0.4.0. It stays true, because that release can then no longer join. */
-    public boolean isUpgradeComplete() {
-        return supportsRelease(NodeDescriptor.RELEASE_0_5);
-    }
-
-    /** Whether every member runs release 0.6.0 or later. It stays true, because earlier releases can then no longer join. */
-    public boolean supportsRelease06() {
-        return supportsRelease(NodeDescriptor.RELEASE_0_6);
-    }
-
-    private boolean supportsRelease(int release) {
-        return drainingRelease.orElse(release) >= release
-                && nodes.stream().allMatch(node -> node.descriptor().release() >= release);
+    /** Whether a member, or a node that still drains, last registered with a release before {@code release}. */
+    public boolean hasReleaseBefore(int release) {
+        return drainingRelease.orElse(release) < release
+                || nodes.stream().anyMatch(node -> node.descriptor().release() < release);
     }
 
     public ClusterState withNodes(List<Node> newNodes) {

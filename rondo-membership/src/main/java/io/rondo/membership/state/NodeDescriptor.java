@@ -12,7 +12,6 @@ public record NodeDescriptor(Address address, int clientPort, int adminPort, Str
     public static final int LEGACY_RELEASE = 0;
 
     public static final int RELEASE_0_5 = 1;
-    public static final int RELEASE_0_6 = FeatureLevel.RELEASE_0_6;
     public static final int CURRENT_RELEASE = FeatureLevel.RELEASE_0_7;
 
     public NodeDescriptor(Address address, int clientPort, int adminPort, String zone) {

@@ -245,16 +245,11 @@ public final class BarrierRounds {
     }
 
     /** Null unless the other replicas probably have the same transactions below {@code micros}, and can decode a digest. */
-    private @Nullable AppliedDigest createDigest(RangeState range, Shards shards, long micros) {
+    private @Nullable AppliedDigest createDigest(RangeState range, long micros) {
 
         boolean isSettled = range.getDrainedEpoch() >= ring.getPlacementEpoch(range.getIndex())
                 && range.findUnfinished(micros).isEmpty();
-        return isSettled
-                        && shards.voters().stream()
-                                .allMatch(nodeId -> nodeId == self.getNodeId()
-                                        || outbox.getMessageVersion(nodeId) >= BarrierScope.DIGEST_VERSION)
-                ? range.computeDigest(range.getComplete().getLowestMicros(), micros)
-                : null;
+        return isSettled ? range.computeDigest(range.getComplete().getLowestMicros(), micros) : null;
     }
 
     /** One replica of each range goes first. The others start only if its barrier does not arrive. */
@@ -295,7 +290,7 @@ public final class BarrierRounds {
             micros = Math.max(micros, range.getHighestMicros() + 1);
         }
         schedule.previousHighestMicros = range.getHighestMicros();
-        AppliedDigest digest = schedule.needsList ? null : createDigest(range, shards, micros);
+        AppliedDigest digest = schedule.needsList ? null : createDigest(range, micros);
         schedule.needsList = false;
         Barrier barrier = new Barrier(
                 new BarrierScope(range.getIndex(), ring.getPlacementEpoch(range.getIndex()), digest), micros);

@@ -42,7 +42,6 @@ final class CopySession {
     private final RowStore rowStore;
     private final StreamingBudget streamingBudget;
     final int sourceNodeId;
-    private final boolean canSourceCompare;
     private CatchUpRequest request;
     private @Nullable RowDigests digests;
     private Scheduler.Timer timer = Scheduler.Timer.NONE;
@@ -82,8 +81,7 @@ final class CopySession {
         this.streamingBudget = streamingBudget;
         this.copy = copy;
         this.sourceNodeId = sourceNodeId;
-        this.canSourceCompare = outbox.getMessageVersion(sourceNodeId) >= CatchUpRequest.ROW_REQUEST_VERSION;
-        this.request = copy.prepareSession(canSourceCompare);
+        this.request = copy.prepareSession();
     }
 
     long getId() {
@@ -99,12 +97,12 @@ final class CopySession {
             return;
         }
         RowCursor cursor = copy.findUnfinishedCursor();
-        boolean isThrottled = (cursor != null || !canSourceCompare) && getPriority() != CopyPriority.URGENT;
+        boolean isThrottled = cursor != null && getPriority() != CopyPriority.URGENT;
         long waitMicros = isThrottled ? rowsDueMicros - scheduler.getNowMicros() : 0;
         long pollMicros = hasMoreOutcomes ? 0 : settings.barrierIntervalMicros() / POLLS_PER_BARRIER_INTERVAL;
         if (rowStore.isBacklogged()) {
             scheduler.schedule(settings.minRetryMicros(), this::requestNextChunk);
-        } else if (canSourceCompare && waitMicros > pollMicros) {
+        } else if (waitMicros > pollMicros) {
             scheduler.schedule(pollMicros, () -> sendRequest(null));
         } else if (waitMicros > 0) {
             scheduler.schedule(waitMicros, this::requestNextChunk);
@@ -191,9 +189,7 @@ final class CopySession {
                 request.fromMicros(),
                 request.requiredMicros(),
                 request.exceptions(),
-                canSourceCompare
-                        ? new CatchUpRequest.RowRequest(getPriority(), copy.findUnfinishedCursor() != null, digests)
-                        : null);
+                new CatchUpRequest.RowRequest(getPriority(), copy.findUnfinishedCursor() != null, digests));
         isAwaitingChunk = true;
         requestMicros = scheduler.getNowMicros();
         timer.cancel();
@@ -210,11 +206,11 @@ final class CopySession {
     }
 
     /**
-     * A source that cannot resume gets the whole request timeout, because the next one would start over. Each timeout doubles the next:
+     *  Each timeout doubles the next:
      * a chunk can follow many deleted rows, or hold a large one, which also delays the pongs behind it.
      */
     private void onTimeout() {
-        long baseMicros = canSourceCompare && failureDetector.isSuspected(sourceNodeId)
+        long baseMicros = failureDetector.isSuspected(sourceNodeId)
                 ? retransmitter.getMaxDelayMicros(0)
                 : settings.requestTimeoutMicros();
         if (scheduler.getNowMicros() - requestMicros

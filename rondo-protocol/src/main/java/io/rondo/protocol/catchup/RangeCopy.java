@@ -81,9 +81,9 @@ final class RangeCopy {
     }
 
     /** The first request of a session, without its {@code rowRequest}. */
-    CatchUpRequest prepareSession(boolean canSourceResume) {
+    CatchUpRequest prepareSession() {
         // Copied rows can be ahead of the frontiers that are reported for exceptions.
-        if (!canSourceResume || range.getWatermark().hasExceptions()) {
+        if (range.getWatermark().hasExceptions()) {
             discardProgress();
         }
         long completeMicros =

@@ -3,16 +3,12 @@ package io.rondo.protocol.catchup;
 import static java.util.Objects.requireNonNull;
 
 import io.rondo.protocol.Settings;
-import io.rondo.protocol.api.Callback;
-import io.rondo.protocol.api.Failure;
-import io.rondo.protocol.api.ReadResult;
 import io.rondo.protocol.host.Event;
 import io.rondo.protocol.host.Observer;
 import io.rondo.protocol.host.RowStore;
 import io.rondo.protocol.message.RepairRefusal;
 import io.rondo.protocol.message.RepairReply;
 import io.rondo.protocol.message.RepairRequest;
-import io.rondo.protocol.read.Reader;
 import io.rondo.protocol.replica.DependencyWaits;
 import io.rondo.protocol.replica.RowDamage;
 import io.rondo.protocol.replica.Watermarks;
@@ -34,7 +30,6 @@ import io.rondo.protocol.runtime.RoundTrips;
 import io.rondo.protocol.runtime.Scheduler;
 import io.rondo.protocol.state.RangeState;
 import io.rondo.protocol.state.ReplicaState;
-import io.rondo.protocol.txn.Bound;
 import io.rondo.protocol.txn.Effect;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -55,8 +50,6 @@ import org.jspecify.annotations.Nullable;
  *   <li>It stores the rows, updated with the writes that it has applied since step 1. Writes are blind, so it does not
  *       matter which of them the peer had.
  * </ol>
- *
- * <p>Release 0.4.0 serves no {@link RepairRequest}. There step 1 is a linearizable read, and step 2 waits for a barrier.
  */
 public final class RowRepair {
     private static final int MAX_CONCURRENT_CHUNKS = 4;
@@ -65,11 +58,6 @@ public final class RowRepair {
     private static final int MAX_TIMEOUTS_PER_CHUNK = 64;
 
     private static final int MAX_RECORDED_CHUNKS = 64;
-
-    /** A linearizable read waits for a barrier, so it fetches several chunk sizes. */
-    private static final int CHUNKS_PER_READ = 4;
-
-    private static final int POLLS_PER_BARRIER_INTERVAL = 4;
 
     private final Identity self;
     private final DiskSpaceGuard diskSpaceGuard;
@@ -85,7 +73,6 @@ public final class RowRepair {
     private final ReplicaState state;
     private final FrontierSync frontierSync;
     private final RowSalvage salvage;
-    private final Reader reader;
     /** The rest of this pass over the damage, each interval within one range. One that fails waits for the next pass. */
     private final ArrayDeque<Write.DeleteInterval> queue = new ArrayDeque<>();
 
@@ -107,9 +94,7 @@ public final class RowRepair {
             RowStore rowStore,
             ReplicaState state,
             Watermarks watermarks,
-            DependencyWaits waits,
-            Reader reader) {
-        this.reader = reader;
+            DependencyWaits waits) {
         this.self = self;
         this.diskSpaceGuard = diskSpaceGuard;
         this.rowDamage = rowDamage;
@@ -162,7 +147,7 @@ public final class RowRepair {
     public void onRequest(Address sender, RangeState range, RepairRequest request) {
         KeyIntervals damage = state.getDamage()
                 .intersect(request.span().start(), requireNonNull(request.span().end()));
-        if (!damage.isEmpty() && outbox.getMessageVersion(sender.nodeId()) >= RepairRefusal.FIRST_VERSION) {
+        if (!damage.isEmpty()) {
             outbox.send(sender, new RepairRefusal(request.requestId(), damage.toDeletions()));
             return;
         }
@@ -280,15 +265,10 @@ public final class RowRepair {
                 scheduler.defer(this::finish);
                 return;
             }
-            int requestMask = isForDamage ? mask & getRequestSupportMask() : mask;
             if (mask == 0) {
                 askedMask = 0;
-            } else if (requestMask != 0) {
-                sendRequest(roundTrips.selectNearest(shards, requestMask));
             } else {
-                askedMask |= mask;
-                readLinearizably();
-                return;
+                sendRequest(roundTrips.selectNearest(shards, mask));
             }
             timeout = scheduler.schedule(
                     mask == 0 ? settings.barrierIntervalMicros() : settings.requestTimeoutMicros(), () -> {
@@ -297,54 +277,9 @@ public final class RowRepair {
                     });
         }
 
-        private int getRequestSupportMask() {
-            return shards.voters().stream()
-                    .filter(nodeId -> outbox.getMessageVersion(nodeId) >= RepairRequest.FIRST_VERSION)
-                    .map(shards::getBit)
-                    .sum();
-        }
-
-        private void readLinearizably() {
-            int byteLimit = CHUNKS_PER_READ * span.byteLimit();
-            Span readSpan = new Span(interval.key(), interval.end(), false, Span.UNLIMITED, byteLimit);
-            reader.read(List.of(readSpan), new Callback<>() {
-                @Override
-                public void onSuccess(ReadResult result) {
-                    storeRowsOnceComplete(result);
-                }
-
-                @Override
-                public void onFailure(Failure failure) {
-                    askNextPeer();
-                }
-            });
-        }
-
-        /** No transaction that the rows of {@code result} include is above its {@code observedMicros}. */
-        private void storeRowsOnceComplete(ReadResult result) {
-            Bound complete = range.getComplete();
-            if (!isValid() || !mayWaitLonger()) {
-                scheduler.defer(this::finish);
-            } else if (complete.getLowestMicros(span.getFirstToken(), span.getLastToken()) > result.observedMicros()) {
-                storeRows(result.pages().getFirst());
-                outbox.runAfterSync(this::finish);
-            } else {
-                // A peer's fast clock must not move the fence, and thus later timestamps, into the future.
-                long reachedMicros = Math.max(complete.micros(), state.getCurrentMicros(range));
-                state.requireBarrier(range, Math.min(result.observedMicros(), reachedMicros));
-                scheduler.schedule(settings.barrierIntervalMicros() / POLLS_PER_BARRIER_INTERVAL, () -> {
-                    timeoutCount++;
-                    storeRowsOnceComplete(result);
-                });
-            }
-        }
-
         private boolean shouldAwaitLateReply() {
-            return unansweredMask != 0 && mayWaitLonger();
-        }
-
-        private boolean mayWaitLonger() {
-            return timeoutCount < MAX_TIMEOUTS_PER_CHUNK
+            return unansweredMask != 0
+                    && timeoutCount < MAX_TIMEOUTS_PER_CHUNK
                     && shards.equals(ring.getShards(range.getIndex()))
                     && Write.countBytes(laterWrites) < (long) MAX_RECORDED_CHUNKS * settings.chunkBytes();
         }

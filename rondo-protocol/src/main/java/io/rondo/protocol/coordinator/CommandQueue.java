@@ -261,9 +261,7 @@ final class CommandQueue implements Proposal.Listener {
         boolean hasBacklog = isWaitLong()
                 || batcher.scheduler.getNowMicros() - first.arrivalMicros
                         >= batcher.settings.limits().longWaitMicros();
-        return hasBacklog && batcher.scheduler.supportsRelease06()
-                ? ConnectedTokens.collectTokens(first, waiting)
-                : LongSets.emptySet();
+        return hasBacklog ? ConnectedTokens.collectTokens(first, waiting) : LongSets.emptySet();
     }
 
     private static long getMeanGrowthBytes(List<Request> batch, Outcome outcome) {

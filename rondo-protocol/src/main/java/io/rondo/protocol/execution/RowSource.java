@@ -126,9 +126,7 @@ public final class RowSource {
             if (rowDamage.hasLostKeys(token) && state.findTxn(request.id()) == null) {
                 program = program != null ? program : Program.decode(request.definition(), commandDecoder);
                 if (rowDamage.isAnyLost(program.getSpans(index))) {
-                    Refusal.Reason reason = scheduler.supportsRelease06()
-                            ? new Refusal.LostInput(findCommandsWithLostInput(program.getCommands()))
-                            : new Refusal.Blocked(settings.barrierIntervalMicros() / 4);
+                    Refusal.Reason reason = new Refusal.LostInput(findCommandsWithLostInput(program.getCommands()));
                     outbox.send(sender, new Refusal(request.id(), Ballot.ZERO, token, reason));
                     return true;
                 }

@@ -54,19 +54,9 @@ public interface Clock {
         return 0;
     }
 
-    /** Whether no node runs release 0.4.0, whose cluster time follows the wall clocks. */
-    default boolean isUpgradeComplete() {
-        return false;
-    }
-
-    /** Whether every node runs release 0.6.0 or later. */
-    default boolean supportsRelease06() {
-        return false;
-    }
-
     /** Whether this node's ranges may have timestamps of release 0.4.0 that it has yet to rebase. */
     default boolean mayHaveLegacyTimestamps() {
-        return true;
+        return false;
     }
 
     /** Non-negative, non-decreasing time for timeouts. */

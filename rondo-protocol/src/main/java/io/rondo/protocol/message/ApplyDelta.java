@@ -9,8 +9,6 @@ import io.rondo.protocol.txn.TxnId;
 
 /** The {@link Apply} of a single-token transaction, for a replica that has voted and so knows the definition. */
 public record ApplyDelta(TxnId id, long[] tokens, byte[] delta) implements Message.ForTransaction {
-    /** The first message version that has this message. */
-    public static final int FIRST_VERSION = 5;
 
     public Apply decode(Definition definition) {
         return new Apply(DeltaCodec.readPart(new ByteReader(delta), definition), delta);

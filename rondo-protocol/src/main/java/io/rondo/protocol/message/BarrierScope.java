@@ -8,10 +8,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * What the three messages of a barrier share.
  *
- * @param digest if present, the message's list omits the applied and replicated transactions that it stands for. Requires message version 5.
+ * @param digest if present, the message's list omits the applied and replicated transactions that it stands for.
  */
 public record BarrierScope(int range, int epoch, @Nullable AppliedDigest digest) {
-    public static final int DIGEST_VERSION = 5;
 
     public BarrierScope withoutDigest() {
         return new BarrierScope(range, epoch, null);

@@ -27,7 +27,6 @@ public record CatchUpRequest(
         @Nullable RowRequest rowRequest)
         implements Message.ForRange {
     public static final long NO_ROWS = -1;
-    public static final int ROW_REQUEST_VERSION = 5;
 
     /**
      * Which rows to send.

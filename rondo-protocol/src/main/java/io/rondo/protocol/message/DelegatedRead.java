@@ -12,8 +12,6 @@ import io.rondo.protocol.row.Span;
  */
 public record DelegatedRead(Probe probe, ProbeReply senderReply, Span span)
         implements Message.ForTokens, Message.Request {
-    /** The lowest message version that has this message. */
-    public static final int VERSION = 5;
 
     /** More rows would cost the network more than they save the disk. */
     public static final int MAX_RESULT_BYTES = 64 << 10;

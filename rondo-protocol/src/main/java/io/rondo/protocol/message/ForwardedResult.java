@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The answer to {@link ForwardedRead}.
  *
- * @param frontier at {@code committedMicros}, whose complement then precedes it on the wire. Null below {@link #FRONTIER_VERSION}.
+ * @param frontier at {@code committedMicros}, whose complement then precedes it on the wire.
  */
 public record ForwardedResult(
         long readId,
@@ -19,7 +19,6 @@ public record ForwardedResult(
         long committedMicros,
         long observedMicros,
         @Nullable Timestamp frontier) implements Message.Reply {
-    public static final int FRONTIER_VERSION = 5;
 
     @Override
     public void writeTo(ByteWriter buffer) {

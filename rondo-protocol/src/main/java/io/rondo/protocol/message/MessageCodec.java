@@ -8,14 +8,14 @@ import java.util.stream.IntStream;
 
 /** The wire format of messages: a type byte, then the fields. */
 public final class MessageCodec {
-    public static final int VERSION = 6;
+    public static final int VERSION = 7;
 
-    /** The lowest version that this release can also speak. */
-    public static final int LOWEST_VERSION = 4;
+    /** The lowest version that this release can also speak: that of release 0.6.0. */
+    public static final int LOWEST_VERSION = 6;
 
     private record Type(Class<? extends Message> messageClass, Function<ByteReader, Message> reader) {}
 
-    /** The index is the type byte, so new types go at the end. Version 4 ends with {@link Backoff}, and version 5 with {@link DelegatedRead}. */
+    /** The index is the type byte, so new types go at the end. Version 6 ends with {@link DiskReport}; later types wait for the feature level. */
     private static final List<Type> TYPES = List.of(
             new Type(PreAccept.class, PreAccept::readFrom),
             new Type(Vote.class, Vote::readFrom),
@@ -76,20 +76,6 @@ public final class MessageCodec {
     };
 
     private MessageCodec() {}
-
-    /**
-     * Whether a peer that speaks {@code version} can decode {@code message}. The protocol works without the others. An unknown
-     * version counts as the lowest.
-     */
-    public static boolean isSupported(Message message, int version) {
-        return switch (Math.max(version, LOWEST_VERSION)) {
-            case 4 ->
-                TYPE_INDEXES.get(message.getClass()) <= TYPE_INDEXES.get(Backoff.class)
-                        && !(message instanceof Refusal refusal && refusal.reason() instanceof Refusal.Full);
-            case 5 -> TYPE_INDEXES.get(message.getClass()) <= TYPE_INDEXES.get(DelegatedRead.class);
-            default -> true;
-        };
-    }
 
     public static void encode(Message message, ByteWriter buffer) {
         message.writeTo(buffer.writeByte(TYPE_INDEXES.get(message.getClass())));

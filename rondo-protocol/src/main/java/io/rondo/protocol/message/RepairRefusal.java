@@ -8,7 +8,6 @@ import java.util.List;
 
 /** The answer to a {@link RepairRequest} whose span includes the sender's own {@code damage}, which is in ascending order. */
 public record RepairRefusal(long requestId, List<Write.DeleteInterval> damage) implements Message.Reply {
-    public static final int FIRST_VERSION = 6;
 
     @Override
     public void writeTo(ByteWriter buffer) {

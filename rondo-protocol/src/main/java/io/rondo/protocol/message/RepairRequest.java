@@ -10,7 +10,6 @@ import io.rondo.protocol.txn.Frontiers;
 /** Asks for the rows of {@code span}, once they include all that the sender has {@code applied}. */
 public record RepairRequest(int range, int epoch, long requestId, Span span, Frontiers applied)
         implements Message.ForRange {
-    public static final int FIRST_VERSION = 5;
 
     @Override
     public void writeTo(ByteWriter buffer) {

@@ -68,11 +68,7 @@ final class LocalRead extends Read {
             return 0;
         }
         int nodeId = reader.roundTrips.findHomePeer(shards, probe.firstToken());
-        return nodeId != 0
-                        && reader.outbox.getMessageVersion(nodeId) >= DelegatedRead.VERSION
-                        && reader.canAnswerProbe(replica, probe)
-                ? nodeId
-                : 0;
+        return nodeId != 0 && reader.canAnswerProbe(replica, probe) ? nodeId : 0;
     }
 
     @Override

@@ -182,15 +182,10 @@ public final class Reader {
             sendRefusal(receiver, readId);
             return;
         }
-        boolean knowsFrontier = outbox.getMessageVersion(receiver.nodeId()) >= ForwardedResult.FRONTIER_VERSION;
         outbox.send(
                 receiver,
                 new ForwardedResult(
-                        readId,
-                        result.pages(),
-                        result.committedMicros(),
-                        result.observedMicros(),
-                        knowsFrontier ? result.frontier() : null));
+                        readId, result.pages(), result.committedMicros(), result.observedMicros(), result.frontier()));
     }
 
     boolean canAnswerProbe(RangeState range, Probe probe) {

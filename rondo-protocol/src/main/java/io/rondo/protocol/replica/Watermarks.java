@@ -4,7 +4,6 @@ import io.rondo.protocol.Settings;
 import io.rondo.protocol.host.Event;
 import io.rondo.protocol.host.Observer;
 import io.rondo.protocol.message.Eviction;
-import io.rondo.protocol.message.MessageCodec;
 import io.rondo.protocol.message.Progress;
 import io.rondo.protocol.ring.NodeSet;
 import io.rondo.protocol.ring.Placement;
@@ -217,25 +216,12 @@ public final class Watermarks {
         if (!range.getWatermark().covers(reports.majority)
                 && nowMicros - reports.laggingSinceMicros >= settings.maxLagMicros()) {
             observer.countEvent(Event.REPLICA_LEFT_OUT);
-            if (leavesOutLegacyReplica(shards, reports)) {
-                Bound lowered = range.lowerBelowSpanningTxns(reports.majority);
-                boolean isSupported = shards.hasMajority(reports.getMask(shards, report -> report.supports(lowered)));
-                reports.majority = isSupported ? lowered : Bound.ZERO;
-            }
             adopt(range, reports.majority);
         }
         if (range.getWatermark().covers(reports.majority)) {
             reports.majority = majority;
             reports.laggingSinceMicros = nowMicros;
         }
-    }
-
-    /** Release 0.4.0 evicts what it has accepted below a watermark that passes it, even if that commits above the watermark. */
-    private boolean leavesOutLegacyReplica(Shards shards, Reports reports) {
-        return !state.isUpgradeComplete()
-                && shards.voters().stream()
-                        .anyMatch(nodeId -> outbox.getMessageVersion(nodeId) <= MessageCodec.LOWEST_VERSION
-                                && !reports.get(nodeId).complete().covers(reports.majority));
     }
 
     private void trimHistory(RangeState range) {

@@ -83,16 +83,6 @@ public final class CachedClock implements Clock {
     }
 
     @Override
-    public boolean isUpgradeComplete() {
-        return source.isUpgradeComplete();
-    }
-
-    @Override
-    public boolean supportsRelease06() {
-        return source.supportsRelease06();
-    }
-
-    @Override
     public boolean mayHaveLegacyTimestamps() {
         return source.mayHaveLegacyTimestamps();
     }

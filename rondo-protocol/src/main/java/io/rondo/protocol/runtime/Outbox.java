@@ -124,9 +124,7 @@ public final class Outbox {
         for (int index = 0; index < nodeIds.size(); index++) {
             int nodeId = nodeIds.get(index);
             if (nodeId != self.getNodeId() || !self.ownsRange(range)) {
-                boolean acceptsDelta =
-                        hasDefinition.test(nodeId) && getMessageVersion(nodeId) >= ApplyDelta.FIRST_VERSION;
-                send(nodeId, delta != null && acceptsDelta ? delta : apply.withoutResults());
+                send(nodeId, delta != null && hasDefinition.test(nodeId) ? delta : apply.withoutResults());
             }
         }
     }

@@ -90,11 +90,6 @@ public final class Scheduler {
         return clock.getTtlDelayMicros();
     }
 
-    /** See {@link Clock#supportsRelease06}. */
-    public boolean supportsRelease06() {
-        return clock.supportsRelease06();
-    }
-
     /** See {@link Clock#mayStartTtl}. */
     public boolean mayStartTtl() {
         return clock.mayStartTtl();

@@ -33,9 +33,7 @@ final class RangeClock {
 
     /** The next barrier or transaction makes that durable, and takes it to the other replicas. */
     void rebaseIfAhead(RangeState range, long nowMicros) {
-        if (!clock.isUpgradeComplete()) {
-            recordInheritedTimestamp(range);
-        } else if (range.inheritedMicros != 0
+        if (range.inheritedMicros != 0
                 && clock.mayHaveLegacyTimestamps()
                 && nowMicros < clock.getConfirmationDeadlineMicros()) {
             boolean isSettled = clock.isSettled();

@@ -105,22 +105,6 @@ public final class RangeState {
                 .toList();
     }
 
-    /** A bound up to {@code limit} such that no transaction was proposed below it and commits at or above it. May be zero. */
-    public Bound lowerBelowSpanningTxns(Bound limit) {
-        if (!isCurrent() || !getComplete().covers(limit)) {
-            return Bound.ZERO;
-        }
-        Bound bound = limit;
-        for (AppliedTxn txn :
-                findApplied(each -> each.micros() > each.id().micros()).reversed()) {
-            long micros = bound.getMicros(txn.token());
-            if (txn.id().micros() < micros && txn.micros() >= micros) {
-                bound = bound.hasExceptions() ? Bound.ZERO : Bound.of(txn.id().micros());
-            }
-        }
-        return bound;
-    }
-
     /** The unevicted transactions that satisfy {@code filter} and are not known to be invalid. */
     public List<TxnRef> findWitnessed(Predicate<TxnId> filter) {
         return Stream.concat(

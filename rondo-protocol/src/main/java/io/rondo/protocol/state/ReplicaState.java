@@ -55,7 +55,6 @@ public final class ReplicaState {
     private final Scheduler scheduler;
     private final Outbox outbox;
     private final Observer observer;
-    private final Clock clock;
     private final RangeClock rangeClock;
     private final Journal journal;
     private final RowStore rowStore;
@@ -80,7 +79,6 @@ public final class ReplicaState {
         this.scheduler = scheduler;
         this.outbox = outbox;
         this.observer = observer;
-        this.clock = clock;
         this.rangeClock = new RangeClock(clock);
         this.journal = journal;
         this.rowStore = rowStore;
@@ -368,11 +366,6 @@ public final class ReplicaState {
     /** The current timestamp of {@code range}: see {@link RangeClock}. */
     public long getCurrentMicros(RangeState range) {
         return rangeClock.getCurrentMicros(range);
-    }
-
-    /** See {@link Clock#isUpgradeComplete}. */
-    public boolean isUpgradeComplete() {
-        return clock.isUpgradeComplete();
     }
 
     public void rebaseIfAhead(RangeState range, long nowMicros) {

@@ -28,10 +28,6 @@ public record BackupMetadata(
         return schema.length == 0 ? Schema.EMPTY : new SchemaCodec().decode(schema);
     }
 
-    public boolean hasRelease06Source() {
-        return calendarMicros != 0;
-    }
-
     public boolean hasSameRegisters(BackupMetadata other) {
         return Arrays.equals(schema, other.schema)
                 && Arrays.equals(roles, other.roles)

@@ -30,8 +30,7 @@ import org.jspecify.annotations.Nullable;
  * A negated fence is one whose schema the sender lacks. Confined to its loop.
  *
  * <p>An idle connection ends with a frame without messages in each direction. The node that opened it sends the first.
- * The acceptor answers and sends nothing more, so the opener can close it without losing a message. Release 0.3.0
- * ignores such a frame, and its connections stay in use.
+ * The acceptor answers and sends nothing more, so the opener can close it without losing a message.
  */
 public final class EngineTransport implements Network {
     /** The engines of this node. Called on the transport's loop. */
@@ -44,9 +43,6 @@ public final class EngineTransport implements Network {
 
     private static final long IDLE_TIMEOUT_SECONDS = 30;
     private static final int FRAME_PREFIX_BYTES = 2 * Long.BYTES;
-
-    /** The first message version whose frames tell whether the sender holds the schema of their fence. */
-    private static final int STORED_FENCE_VERSION = 6;
 
     private final EventLoop loop;
     private final int loopIndex;
@@ -90,9 +86,8 @@ public final class EngineTransport implements Network {
         if (peer == null) {
             return;
         }
-        // The link connects even for a message that is dropped, because only a handshake tells the peer's version.
         ByteWriter frame = peer.link.startMessage();
-        if (frame != null && MessageCodec.isSupported(message, peer.messageVersion)) {
+        if (frame != null) {
             MessageCodec.encode(message, frame.writeByte(destinationLoopIndex));
         }
     }
@@ -149,7 +144,7 @@ public final class EngineTransport implements Network {
         connection.addCloseListener(() -> connections.remove(connection));
         FencedFrames frames = new FencedFrames(
                 connection, nodeId, member.schemaFence(), payload -> readFrame(connection, handshake, payload));
-        connection.setFrameReader(payload -> frames.addFrame(readFenceVersion(handshake, payload), payload));
+        connection.setFrameReader(payload -> frames.addFrame(readFenceVersion(payload), payload));
         Peer peer = findPeer(nodeId);
         if (peer != null
                 && handshake.loopIndex() == loopIndex % handshake.loopCount()
@@ -168,9 +163,9 @@ public final class EngineTransport implements Network {
     }
 
     /** A fence whose schema the sender may lack applies at once, because fetching that schema can need this connection. */
-    private long readFenceVersion(Handshake sender, ByteBuf payload) {
+    private long readFenceVersion(ByteBuf payload) {
         long signedVersion = payload.getLong(payload.readerIndex() + Long.BYTES);
-        if (signedVersion < 0 || sender.messageVersion() < STORED_FENCE_VERSION) {
+        if (signedVersion < 0) {
             member.schemaFence().recordPeerVersion(Math.abs(signedVersion));
         }
         return Math.abs(signedVersion);
@@ -259,13 +254,12 @@ public final class EngineTransport implements Network {
         @Override
         public void writeFramePrefix(ByteBuf frame, int index) {
             long signedVersion = member.schemaFence().getSignedVersion();
-            setFramePrefix(
-                    frame, index, messageVersion >= STORED_FENCE_VERSION ? signedVersion : Math.abs(signedVersion));
+            setFramePrefix(frame, index, signedVersion);
         }
 
         @Override
         public boolean acceptsDeliveryTimes() {
-            return messageVersion >= FrameCodec.DELIVERY_TIME_VERSION;
+            return true;
         }
 
         @Override

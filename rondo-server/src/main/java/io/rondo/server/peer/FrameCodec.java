@@ -22,9 +22,6 @@ final class FrameCodec extends ByteToMessageDecoder {
     static final int HEADER_BYTES = 2 * Integer.BYTES;
     static final int MAX_FRAME_BYTES = 256 << 20;
 
-    /** The first version of the messages whose receivers know delivery times. */
-    static final int DELIVERY_TIME_VERSION = 5;
-
     private static final int CHECKSUM_OFFSET = Integer.BYTES;
     private static final int DELIVERY_TIME_FLAG = Integer.MIN_VALUE;
 

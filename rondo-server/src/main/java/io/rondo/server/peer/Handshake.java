@@ -19,9 +19,9 @@ import java.util.UUID;
  * @param loopIndex the sender's event loop for this connection, or {@link #CONTROL}
  * @param destinationNodeId the node that the sender expects at the other end
  * @param observed what the sender has seen of that node, from which the node learns whether its disk was rolled back
- * @param epoch the newest topology epoch that the sender knows; 0 from release 0.4.0 and earlier, which omit and ignore it
- * @param schemaVersion the version of the schema that the sender stores; 0 from release 0.5.0 and earlier
- * @param endpoints the addresses of the sender and of the destination in the sender's directory; empty from release 0.5.0 and earlier
+ * @param epoch the newest topology epoch that the sender knows
+ * @param schemaVersion the version of the schema that the sender stores
+ * @param endpoints the addresses of the sender and of the destination in the sender's directory; empty without an identity
  */
 record Handshake(
         int messageVersion,
@@ -38,6 +38,10 @@ record Handshake(
         long schemaVersion,
         List<Address> endpoints) {
     static final int CONTROL = -1;
+
+    static final String UPGRADE_STEP =
+            "Release 0.7.0 runs only beside a completely upgraded 0.6.0. Upgrade every node to 0.6.0"
+                    + " first, or stop all nodes and start them with 0.7.0";
 
     private static final int MAGIC = 0x524f4e44;
     private static final int TRANSPORT_VERSION = 2;
@@ -98,9 +102,9 @@ record Handshake(
                 payload.readByte(),
                 payload.readInt(),
                 new Progress(payload.readInt(), payload.readLong(), payload.readLong()),
-                payload.isReadable() ? payload.readInt() : 0,
-                payload.isReadable() ? payload.readLong() : 0,
-                payload.isReadable() ? Wire.readList(payload, Encoding::readAddress) : List.of());
+                payload.readInt(),
+                payload.readLong(),
+                Wire.readList(payload, Encoding::readAddress));
         if (handshake.loopCount < 1
                 || handshake.loopCount > NodeConfig.MAX_LOOP_COUNT
                 || handshake.loopIndex < CONTROL
@@ -118,13 +122,14 @@ record Handshake(
                 || highestVersion < MessageCodec.LOWEST_VERSION
                 || payload.readUnsignedShort() > MessageCodec.VERSION) {
             throw new DecoderException(
-                    "the peer has transport version %d and message version %d, expected %d and support for %d to %d"
+                    "the peer has transport version %d and message version %d, expected %d and support for %d to %d. %s"
                             .formatted(
                                     transportVersion,
                                     highestVersion,
                                     TRANSPORT_VERSION,
                                     MessageCodec.LOWEST_VERSION,
-                                    MessageCodec.VERSION));
+                                    MessageCodec.VERSION,
+                                    UPGRADE_STEP));
         }
         return Math.min(highestVersion, MessageCodec.VERSION);
     }

@@ -7,21 +7,28 @@ import io.rondo.membership.state.Address;
 import io.rondo.membership.state.ClusterState;
 import io.rondo.membership.state.Node;
 import io.rondo.protocol.message.MessageCodec;
+import io.rondo.protocol.ring.FeatureLevel;
 import io.rondo.server.disk.InvalidDiskException;
 import io.rondo.server.loop.EventLoop;
 import io.rondo.server.peer.Handshake.Status;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Creates and judges the handshakes of engine connections. Thread-safe. */
 public final class Handshaker {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Handshaker.class);
+
     /** Exceeds the round trips in which a node with an old disk learns the address at which its cluster lists it. */
     private static final long STATE_FETCH_MILLIS = 500;
 
@@ -32,6 +39,7 @@ public final class Handshaker {
     private final Predicate<Address> isOwnAddress;
     private final Observations observations;
     private final Consumer<Throwable> failureHandler;
+    private final Set<Integer> refusedNodeIds = ConcurrentHashMap.newKeySet();
     private volatile @Nullable LocalMember member;
 
     /** @param failureHandler receives an {@link InvalidDiskException} when a peer proves that the disk was rolled back */
@@ -109,6 +117,11 @@ public final class Handshaker {
             return Status.WRONG_CLUSTER;
         } else if (isRemoved(state, received.nodeId())) {
             return Status.REMOVED;
+        } else if (received.messageVersion() < MessageCodec.VERSION
+                && state.hasReleaseBefore(FeatureLevel.RELEASE_0_6)) {
+            // That peer would relay this node's commands to nodes that cannot decode them.
+            logIncompleteUpgrade(received.nodeId());
+            return Status.NOT_READY;
         } else if (local == null) {
             return Status.NOT_READY;
         } else if (received.destinationNodeId() != local.nodeId() || received.nodeId() == local.nodeId()) {
@@ -135,6 +148,15 @@ public final class Handshaker {
                 || (sender != null
                         && sender.getAddress().equals(endpoints.getFirst())
                         && isOwnAddress.test(endpoints.getLast()));
+    }
+
+    private void logIncompleteUpgrade(int nodeId) {
+        if (refusedNodeIds.add(nodeId)) {
+            LOGGER.error(
+                    "Refusing node {} of release 0.6.0, because the cluster lists members of an earlier release. {}",
+                    nodeId,
+                    Handshake.UPGRADE_STEP);
+        }
     }
 
     private static Address getAddress(ClusterState state, int nodeId) {

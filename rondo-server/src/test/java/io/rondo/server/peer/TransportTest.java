@@ -17,16 +17,11 @@ import io.rondo.membership.state.NodeDescriptor;
 import io.rondo.membership.state.NodeState;
 import io.rondo.membership.state.Plan;
 import io.rondo.protocol.host.Network;
-import io.rondo.protocol.message.Backoff;
-import io.rondo.protocol.message.MessageCodec;
 import io.rondo.protocol.message.Ping;
-import io.rondo.protocol.message.RepairReply;
 import io.rondo.protocol.ring.NodeSet;
 import io.rondo.protocol.ring.Placement;
 import io.rondo.protocol.ring.Ranges;
 import io.rondo.protocol.ring.Topology;
-import io.rondo.protocol.txn.Bound;
-import io.rondo.protocol.txn.Frontiers;
 import io.rondo.server.disk.InvalidDiskException;
 import io.rondo.server.peer.TestPeer.Delivery;
 import java.io.IOException;
@@ -356,31 +351,13 @@ class TransportTest {
     }
 
     @Test
-    void earlierReleaseGetsNoMessageThatItCannotDecode() {
+    void refusesRelease05WithTheUpgradeStep() {
         ByteBuf payload =
                 Handshake.createAnonymous(Handshake.Status.READY).encodeFrame().skipBytes(FrameCodec.HEADER_BYTES);
-        payload.setShort(payload.readerIndex() + Integer.BYTES + Short.BYTES, 4);
-        int version = Handshake.decode(payload).messageVersion();
+        payload.setShort(payload.readerIndex() + Integer.BYTES + Short.BYTES, 5);
+
+        assertThatThrownBy(() -> Handshake.decode(payload)).hasMessageContaining("Upgrade every node to 0.6.0");
         payload.release();
-
-        RepairReply newMessage = new RepairReply(1, null, new Frontiers(Bound.ZERO, List.of()));
-        assertThat(MessageCodec.isSupported(new Backoff(1), version)).isTrue();
-        assertThat(MessageCodec.isSupported(newMessage, version)).isFalse();
-        assertThat(MessageCodec.isSupported(newMessage, MessageCodec.VERSION)).isTrue();
-    }
-
-    @Test
-    void newMessageTypeIsSentOnlyAfterTheHandshake() {
-        joinBoth();
-        RepairReply earlyMessage = new RepairReply(1, null, new Frontiers(Bound.ZERO, List.of()));
-        RepairReply lateMessage = new RepairReply(2, null, new Frontiers(Bound.ZERO, List.of()));
-
-        first.send(0, 2, List.of(earlyMessage));
-        await().until(() -> first.getConnectionCount(0) == 1);
-        first.send(0, 2, List.of(lateMessage, PING));
-
-        await().until(() -> second.deliveries.stream().map(Delivery::message).anyMatch(PING::equals));
-        assertThat(second.deliveries).extracting(Delivery::message).containsExactly(lateMessage, PING);
     }
 
     private void joinBoth() {

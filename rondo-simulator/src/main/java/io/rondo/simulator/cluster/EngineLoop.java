@@ -147,10 +147,7 @@ public final class EngineLoop implements Replica, Network {
 
     @Override
     public int getMessageVersion(int nodeId) {
-        Machine peer = cluster.findMachine(nodeId);
-        return peer == null
-                ? UNKNOWN_VERSION
-                : Math.min(peer.getMessageVersion(), process.getMachine().getMessageVersion());
+        return cluster.findMachine(nodeId) == null ? UNKNOWN_VERSION : MessageCodec.VERSION;
     }
 
     @Override

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.rondo.membership.rollback.Progress;
 import io.rondo.protocol.api.DiskPressure;
-import io.rondo.protocol.message.MessageCodec;
 import io.rondo.simulator.core.Environment;
 import io.rondo.simulator.core.Trace;
 import io.rondo.simulator.disk.DataDirectory;
@@ -40,7 +39,6 @@ public final class Machine {
     private boolean isBacklogged;
     private boolean hasDiskMargin;
     private DiskPressure diskPressure = DiskPressure.NONE;
-    private int messageVersion = MessageCodec.VERSION;
     private boolean isEnabled = true;
 
     Machine(Cluster cluster, int number, int loopCount) {
@@ -164,15 +162,6 @@ public final class Machine {
     public void setTaskMicros(long taskMicros) {
         environment.trace().log(this, "has task time", taskMicros);
         this.taskMicros = taskMicros;
-    }
-
-    public int getMessageVersion() {
-        return messageVersion;
-    }
-
-    /** Sets the version that the machine negotiates. It still receives every message. */
-    public void setMessageVersion(int version) {
-        messageVersion = version;
     }
 
     public void setBacklogged(boolean isBacklogged) {

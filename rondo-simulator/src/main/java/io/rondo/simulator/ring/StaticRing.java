@@ -32,8 +32,7 @@ public final class StaticRing implements ControlPlane {
     private final Map<Integer, Integer> incarnationsByNodeId = new HashMap<>();
     private final Topology initialTopology;
     private Topology topology;
-    private boolean isUpgradeComplete;
-    private boolean mayHaveLegacyTimestamps = true;
+    private boolean mayHaveLegacyTimestamps;
 
     public StaticRing(Topology initialTopology) {
         this.initialTopology = initialTopology;
@@ -59,7 +58,7 @@ public final class StaticRing implements ControlPlane {
         NodeContext context = new NodeContext(
                 nodeId,
                 incarnationsByNodeId.merge(nodeId, 1, Integer::sum),
-                new MachineClock(process, isUpgradeComplete, mayHaveLegacyTimestamps),
+                new MachineClock(process, mayHaveLegacyTimestamps),
                 CqlWorkload::decodeCommand,
                 (peerNodeId, _) -> fetchTopology(process, peerNodeId),
                 _ -> {});
@@ -82,13 +81,8 @@ public final class StaticRing implements ControlPlane {
     }
 
     /** Lets the engines that start from now on rebase their ranges, which needs right clocks. */
-    public void completeUpgrade() {
-        isUpgradeComplete = true;
-    }
-
-    /** For the engines that start from now on, the upgrade from release 0.4.0 is long past. */
-    public void closeRebaseWindow() {
-        mayHaveLegacyTimestamps = false;
+    public void openRebaseWindow() {
+        mayHaveLegacyTimestamps = true;
     }
 
     /** Creates the next epoch, in which {@code range} has {@code placement}. No node knows it yet. */
@@ -130,16 +124,10 @@ public final class StaticRing implements ControlPlane {
         return topologiesByNodeId.getOrDefault(nodeId, initialTopology);
     }
 
-    private record MachineClock(NodeProcess process, boolean isUpgradeComplete, boolean mayHaveLegacyTimestamps)
-            implements Clock {
+    private record MachineClock(NodeProcess process, boolean mayHaveLegacyTimestamps) implements Clock {
         @Override
         public long getClusterMicros() {
             return process.getMachine().getWallMicros();
-        }
-
-        @Override
-        public boolean supportsRelease06() {
-            return true;
         }
 
         @Override

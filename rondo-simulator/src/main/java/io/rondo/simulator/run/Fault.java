@@ -28,8 +28,6 @@ public enum Fault {
     ROW_STORE_BACKLOG,
     /** A node loses the rows of a key interval, if they stay intact on a majority of their replicas. */
     ROW_DAMAGE,
-    /** A node negotiates the message version of the previous release. */
-    OLD_MESSAGE_VERSION,
     /** One node raises the schema fence, which spreads with its messages. */
     SCHEMA_CHANGE,
     /** A clock jumps by up to a few barrier intervals. */

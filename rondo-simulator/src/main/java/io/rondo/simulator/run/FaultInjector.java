@@ -1,7 +1,6 @@
 package io.rondo.simulator.run;
 
 import io.rondo.protocol.api.DiskPressure;
-import io.rondo.protocol.message.MessageCodec;
 import io.rondo.protocol.message.OutcomeStored;
 import io.rondo.protocol.row.Keys;
 import io.rondo.simulator.cluster.Cluster;
@@ -215,10 +214,6 @@ public final class FaultInjector {
                 });
             }
             case ROW_DAMAGE -> damageRows(machine);
-            case OLD_MESSAGE_VERSION -> {
-                machine.setMessageVersion(MessageCodec.LOWEST_VERSION);
-                scheduleRepair(() -> machine.setMessageVersion(MessageCodec.VERSION));
-            }
             case SCHEMA_CHANGE -> {
                 long version = environment.getNowMicros();
                 machine.raiseSchemaFence(version);

@@ -10,13 +10,10 @@ import io.rondo.protocol.host.Event;
 import io.rondo.protocol.message.BarrierReply;
 import io.rondo.protocol.message.CatchUpChunk;
 import io.rondo.protocol.message.CatchUpRequest;
-import io.rondo.protocol.message.MessageCodec;
 import io.rondo.protocol.ring.Ranges;
 import io.rondo.simulator.workload.Statement;
 import io.rondo.simulator.workload.TestRows;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Node 3 returns after its peers' journals have moved on. Each large row fills a chunk. */
 class CatchUpScenarioTest {
@@ -96,10 +93,8 @@ class CatchUpScenarioTest {
         assertThat(scenario.getEventCount(Event.CATCH_UP_FROM_SNAPSHOT)).isEqualTo(1);
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {MessageCodec.LOWEST_VERSION, MessageCodec.VERSION})
-    void snapshotSurvivesRestartOfItsReceiver(int messageVersion) {
-        scenario.getMachine(3).setMessageVersion(messageVersion);
+    @Test
+    void snapshotSurvivesRestartOfItsReceiver() {
         writeLargeRows();
         scenario.awaitSuccess(scenario.submit(2, new Statement(Statement.Kind.DELETE, TOKEN_A2, 5, 0)));
         exceedHistory();

@@ -65,7 +65,7 @@ class ClockScenarioTest {
         scenario.getMachine(3).setClockOffsetMicros(leadSeconds * SECOND);
         scenario.awaitSuccess(scenario.append(3, TOKEN_B));
         scenario.getMachine(3).setClockOffsetMicros(0);
-        scenario.completeUpgrade();
+        scenario.openRebaseWindow();
         for (int round = 0; round < 3; round++) {
             scenario.runFor(10 * SECOND);
             long startMicros = scenario.getMachine(1).getWallMicros();
@@ -80,7 +80,6 @@ class ClockScenarioTest {
 
     @Test
     void replicaThatRestartsWithAMissedStepRebasesNothing() {
-        scenario.closeRebaseWindow();
         IntStream.of(1, 2, 4).forEach(nodeId -> scenario.getMachine(nodeId).setClockOffsetMicros(3600 * SECOND));
         scenario.awaitSuccess(scenario.append(1, TOKEN_A));
         scenario.runFor(SECOND);
@@ -99,7 +98,7 @@ class ClockScenarioTest {
         scenario.getMachine(3).setClockOffsetMicros(365 * 86_400 * SECOND);
         scenario.awaitSuccess(scenario.append(3, TOKEN_A));
         scenario.getMachine(3).setClockOffsetMicros(0);
-        scenario.completeUpgrade();
+        scenario.openRebaseWindow();
         scenario.runFor(10 * SECOND);
         for (int round = 0; round < 20; round++) {
             scenario.runFor(700 * MILLISECOND);
@@ -118,7 +117,7 @@ class ClockScenarioTest {
         scenario.getMachine(3).setClockOffsetMicros(365 * 86_400 * SECOND);
         scenario.awaitSuccess(scenario.append(3, TOKEN_A));
         scenario.getMachine(3).setClockOffsetMicros(0);
-        scenario.completeUpgrade();
+        scenario.openRebaseWindow();
         for (int nodeId = 1; nodeId <= 4; nodeId++) {
             scenario.runFor(10 * SECOND);
             long startMicros = scenario.getMachine(1).getWallMicros();

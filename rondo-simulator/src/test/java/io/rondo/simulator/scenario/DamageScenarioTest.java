@@ -14,10 +14,6 @@ import io.netty.buffer.ByteBuf;
 import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.host.Event;
 import io.rondo.protocol.message.DelegatedRead;
-import io.rondo.protocol.message.ForwardedRead;
-import io.rondo.protocol.message.ForwardedResult;
-import io.rondo.protocol.message.Message;
-import io.rondo.protocol.message.MessageCodec;
 import io.rondo.protocol.message.Probe;
 import io.rondo.protocol.message.RepairReply;
 import io.rondo.protocol.message.RepairRequest;
@@ -59,59 +55,6 @@ class DamageScenarioTest {
         assertThat(scenario.getEventCount(Event.ROWS_REPAIRED)).isEqualTo(2);
         assertThat(scenario.getEventCount(Event.SNAPSHOT_BYTES)).isZero();
         scenario.finish();
-    }
-
-    @Test
-    void damagedRowsAreRepairedFromRelease04() {
-        downgradePeers();
-        damageRows(1, Keys.getTokenStart(TOKEN_A2), Keys.getTokenEnd(TOKEN_A));
-
-        scenario.runFor(30 * SECOND);
-
-        assertThat(getRowTable(1).getDamage().isEmpty()).isTrue();
-        assertThat(readStoredRows(1)).isEqualTo(readStoredRows(2));
-        scenario.finish();
-    }
-
-    @Test
-    void repairFromRelease04KeepsWriteThatThePeersRowsLack() {
-        downgradePeers();
-        Interception rows = scenario.block(ofType(ForwardedResult.class));
-        damageToken(1, TOKEN_A);
-        scenario.runUntil(rows::hasPackets);
-        Operation write = scenario.awaitSuccess(scenario.append(2, TOKEN_A));
-        rows.release();
-
-        awaitRepair(1);
-
-        assertThat(scenario.readVersion(1, TOKEN_A)).isEqualTo(write.getId());
-        scenario.finish();
-    }
-
-    @Test
-    void repairFromRelease04WaitsForWriteThatThePeersRowsInclude() {
-        downgradePeers();
-        Interception requests = scenario.block(ofType(ForwardedRead.class));
-        damageToken(1, TOKEN_A);
-        scenario.runUntil(requests::hasPackets);
-        Interception decisions = scenario.block(decisions().and(sentTo(1)));
-        scenario.awaitSuccess(scenario.append(2, TOKEN_A));
-        requests.release();
-
-        scenario.runFor(20 * MILLISECOND);
-
-        assertThat(scenario.getEventCount(Event.READ_FORWARDED)).isPositive();
-        assertThat(scenario.getEventCount(Event.ROWS_REPAIRED)).isZero();
-        decisions.remove();
-        awaitRepair(1);
-        scenario.finish();
-    }
-
-    /** Makes the nodes 2 and 3 speak the messages of release 0.4.0. */
-    private void downgradePeers() {
-        scenario.getMachine(2).setMessageVersion(4);
-        scenario.getMachine(3).setMessageVersion(4);
-        scenario.block(packet -> packet.payload() instanceof Message message && !MessageCodec.isSupported(message, 4));
     }
 
     @Test

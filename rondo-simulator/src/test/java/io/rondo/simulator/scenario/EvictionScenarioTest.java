@@ -14,12 +14,9 @@ import io.rondo.protocol.message.Apply;
 import io.rondo.protocol.message.CatchUpRequest;
 import io.rondo.protocol.message.Commit;
 import io.rondo.protocol.message.Eviction;
-import io.rondo.protocol.message.MessageCodec;
 import io.rondo.protocol.message.PreAccept;
 import io.rondo.protocol.message.Progress;
 import io.rondo.protocol.message.Vote;
-import io.rondo.testing.KnownBug;
-import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
 
 class EvictionScenarioTest {
@@ -54,39 +51,6 @@ class EvictionScenarioTest {
         makeThirdReplicaLag();
         scenario.block(sentTo(3).and(ofType(Commit.class, Apply.class)));
         assertThirdReplicaEvictsWritesDurably();
-    }
-
-    @Test
-    void watermarkPassesNoWriteThatALaggingReplicaOfRelease04WouldForget() {
-        assertThat(measureWatermarkLeadMicros()).isPositive();
-        scenario.finish();
-    }
-
-    @Test
-    void watermarkOfASecondReplicaOfRelease04PassesNoSuchWrite() {
-        // Like release 0.4.0, an engine with a complete upgrade lowers its watermark for no lagging replica.
-        scenario.completeUpgradeAt(1);
-
-        long leadMicros = measureWatermarkLeadMicros();
-
-        KnownBug.expectFailure("K5", () -> assertThat(leadMicros).isPositive());
-        scenario.finish();
-    }
-
-    /** How far the first watermark that passes a write's proposal at node 2, of release 0.4.0, is above its accepted timestamp. */
-    private long measureWatermarkLeadMicros() {
-        scenario.getMachine(2).setMessageVersion(MessageCodec.LOWEST_VERSION);
-        Interception accepts = scenario.observe(sentBy(5).and(ofType(Accept.class)));
-        Interception reports = scenario.observe(sentTo(2).and(ofType(Progress.class)));
-        acceptWriteFarAboveItsProposal();
-        long proposedMicros = ((Accept) accepts.getPayloads().getFirst()).id().micros();
-        LongSupplier watermarkMicros =
-                () -> ((Progress) reports.getPayloads().getLast()).watermark().micros();
-
-        scenario.runUntil(() -> reports.hasPackets() && watermarkMicros.getAsLong() > proposedMicros);
-
-        return watermarkMicros.getAsLong()
-                - ((Accept) accepts.getPayloads().getFirst()).value().micros();
     }
 
     private void acceptWriteFarAboveItsProposal() {

@@ -217,19 +217,8 @@ final class Scenario {
         runFor(MILLISECOND);
     }
 
-    void closeRebaseWindow() {
-        ring.closeRebaseWindow();
-        completeUpgrade();
-    }
-
-    /** The other nodes keep their view of the upgrade until they restart. */
-    void completeUpgradeAt(int nodeId) {
-        ring.completeUpgrade();
-        restart(nodeId);
-    }
-
-    void completeUpgrade() {
-        ring.completeUpgrade();
+    void openRebaseWindow() {
+        ring.openRebaseWindow();
         IntStream.rangeClosed(1, cluster.getMachines().size()).forEach(this::restart);
     }
 
