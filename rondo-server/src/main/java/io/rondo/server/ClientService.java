@@ -91,6 +91,7 @@ final class ClientService {
                 executor,
                 lowPriority,
                 accessControl);
+        DeletionLog.logDeletions(membership.getRegister(RegisterName.SCHEMA), processor::getSchema, executor);
         initializer = new ClientInitializer(processor, limits, view::getJoinProgress);
         sweeper = new Sweeper(
                 boundedDatabase,
