@@ -25,7 +25,7 @@ class ReleaseCompatibilityIT {
     private Path directory;
 
     @ParameterizedTest
-    @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0"})
+    @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0"})
     void dataDirectoriesAndBackupGiveTheResultsOfTheirRelease(String version) throws Exception {
         runProcess("tar", "-xzf", ARCHIVES.resolve(version + ".tar.gz").toString());
         try (ServerSocket _ = reserveAddresses()) {

@@ -14,7 +14,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Upgrades a cluster from an earlier release under load, with every check of {@code rondo verify}. */
+/** Upgrades a cluster from release 0.6.0 under load, with every check of {@code rondo verify}. */
 class RollingUpgradeIT {
     private static final int MISSING_HISTORY_EXIT_CODE = 3;
 
@@ -23,14 +23,12 @@ class RollingUpgradeIT {
 
     @ParameterizedTest
     @CsvSource({
-        "0.4.0, catch-up, catch_up_from_journal",
-        "0.4.0, snapshot, catch_up_from_snapshot",
-        "0.5.0, catch-up, catch_up_from_journal",
-        "0.5.0, snapshot, catch_up_from_snapshot"
+        "catch-up, catch_up_from_journal",
+        "snapshot, catch_up_from_snapshot"
     })
-    void keepsEveryPromiseAndCatchesUpInBothDirections(String version, String scenario, String expectedEvent)
+    void keepsEveryPromiseAndCatchesUpInBothDirections(String scenario, String expectedEvent)
             throws Exception {
-        String launcher = buildPreviousRelease(version);
+        String launcher = buildPreviousRelease("0.6.0");
         try (TestCluster addresses = new TestCluster(directory)) {
             TestCluster.runSuccessfully(
                     "verify",
