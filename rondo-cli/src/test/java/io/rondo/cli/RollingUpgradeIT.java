@@ -22,12 +22,8 @@ class RollingUpgradeIT {
     private Path directory;
 
     @ParameterizedTest
-    @CsvSource({
-        "catch-up, catch_up_from_journal",
-        "snapshot, catch_up_from_snapshot"
-    })
-    void keepsEveryPromiseAndCatchesUpInBothDirections(String scenario, String expectedEvent)
-            throws Exception {
+    @CsvSource({"catch-up, catch_up_from_journal", "snapshot, catch_up_from_snapshot"})
+    void keepsEveryPromiseAndCatchesUpInBothDirections(String scenario, String expectedEvent) throws Exception {
         String launcher = buildPreviousRelease("0.6.0");
         try (TestCluster addresses = new TestCluster(directory)) {
             TestCluster.runSuccessfully(

@@ -49,7 +49,9 @@ public final class GuardedSubmission implements Callback<byte[]> {
                 chooseLossRule(execution.getClock(), id),
                 execution.getRanges(),
                 getInheritedLossMicros(execution, id, commandFactory),
-                id.mayBePredictable() ? execution.findRequester() : null);
+                execution.getFeatureLevel().supportsRelease07() || id.mayBePredictable()
+                        ? execution.findRequester()
+                        : null);
         InputSizeCheck.submit(
                 execution,
                 commandFactory.apply(guard),

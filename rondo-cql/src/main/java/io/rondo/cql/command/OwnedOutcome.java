@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * An entry of the row under a {@link RequestId}. Roles that may modify none of each other's tables can each store one, so that
- * none can take the ID of another's request and give it a wrong status. An abort has no owner: its query may mean the request of any role.
+ * none can take the ID of another's request and give it a wrong status. For the same reason, an abort has the owner of its query.
  *
  * @param owner null if the outcome decides the requests of all roles. Alone in its row, it is stored as a plain {@link Outcome}.
  */
@@ -91,7 +91,7 @@ record OwnedOutcome(@Nullable Owner owner, Outcome outcome) {
     }
 
     private OwnedOutcome fitIntoRow(List<OwnedOutcome> entries, int entryBytes) {
-        if (encodeRow(entries).length + entryBytes <= MAX_ROW_BYTES) {
+        if (outcome.status() == Status.ABORTED || encodeRow(entries).length + entryBytes <= MAX_ROW_BYTES) {
             return this;
         }
         return new OwnedOutcome(
@@ -103,10 +103,15 @@ record OwnedOutcome(@Nullable Owner owner, Outcome outcome) {
 
     private Relevance getRelevance(@Nullable Requester requester) {
         if (outcome.status() == Status.ABORTED) {
-            return Relevance.ABORT;
+            return coversQuery(requester) ? Relevance.ABORT : Relevance.NONE;
         }
         Relevance relation = hasRun() ? getRelation(requester) : Relevance.LOSS;
         return relation == Relevance.NONE && isQueriedOnReadTable(requester) ? Relevance.READ_TABLE : relation;
+    }
+
+    /** Whether this abort stops every request that a query of {@code requester} would. */
+    private boolean coversQuery(@Nullable Requester requester) {
+        return owner == null || (requester != null && owner.containsOwner(requester.owner()));
     }
 
     /** Whether the query names a table that the request has only read, and its role may modify one that the request has written. */

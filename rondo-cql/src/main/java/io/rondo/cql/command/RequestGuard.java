@@ -28,9 +28,8 @@ import org.jspecify.annotations.Nullable;
  * and timestamps never decrease on a token. So only such an ID needs the {@link Horizon}.
  *
  * @param ranges locates the horizons
- * @param inheritedLossMicros the time of an {@link InheritedLoss} on a token of the command, or 0. Only a restore creates
- *     one, and it needs release 0.6.0 on every node.
- * @param requester null if clients need not log in, or a node of an earlier release than 0.6.0 may execute the command
+ * @param inheritedLossMicros the time of an {@link InheritedLoss} on a token of the command, or 0. Only a restore creates one.
+ * @param requester null if clients need not log in, and for an ID of version 7 below feature level 0.7.0
  */
 public record RequestGuard(
         RequestId id,
@@ -41,7 +40,7 @@ public record RequestGuard(
         @Nullable Requester requester) {
     /** What shows that an absent outcome was not deleted. The ordinal is encoded. */
     enum Proof {
-        /** As {@link #AGE}, with the encoding and the errors of release 0.4.0, whose nodes may execute the command. */
+        /** As {@link #AGE}, with the encoding and the errors of release 0.4.0, whose journals can hold undecided commands. */
         AGE_BEFORE_UPGRADE,
         /** The ID is not past retention. */
         AGE,
@@ -175,7 +174,8 @@ public record RequestGuard(
      * @param reported the entries that earlier queries have returned
      */
     @Nullable
-    OwnedOutcome settleStatus(Workspace workspace, long timestampMicros, long token, List<OwnedOutcome> reported) {
+    OwnedOutcome settleStatus(
+            Workspace workspace, long timestampMicros, long token, List<OwnedOutcome> reported, boolean isAbortOwned) {
         if (reported.isEmpty()) {
             checkAgeBeforeUpgrade(timestampMicros);
         }
@@ -202,7 +202,7 @@ public record RequestGuard(
             throw createLossError(workspace, token);
         }
         // A late copy of the request finds this until it is deleted, and the horizon from then on.
-        OwnedOutcome abort = new OwnedOutcome(null, Outcome.ABORTED);
+        OwnedOutcome abort = OwnedOutcome.create(isAbortOwned ? requester : null, Outcome.ABORTED);
         abort.appendTo(workspace, List.of(id.getOutcomeKey(token)));
         return abort;
     }

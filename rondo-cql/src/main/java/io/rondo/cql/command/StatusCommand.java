@@ -16,8 +16,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * Settles the status of a request in one token. If the request has not run, it is fenced off as aborted. The answer is
  * stored apart from the outcome, where it never expires.
+ *
+ * @param isAbortOwned whether an abort stops only the requests of the querying role, and those on tables that it may modify.
+ *     False below feature level 0.7.0.
  */
-public record StatusCommand(long token, RequestGuard guard, long schemaVersion) implements Command {
+public record StatusCommand(long token, RequestGuard guard, boolean isAbortOwned, long schemaVersion)
+        implements Command {
     @Override
     public long getSchemaVersion() {
         return schemaVersion;
@@ -60,25 +64,33 @@ public record StatusCommand(long token, RequestGuard guard, long schemaVersion) 
                     .writeRaw(guard.id().uuid());
         } else {
             RequestGuard.write(guard, writer.writeByte(Commands.STATUS).writeLong(token));
+            if (isAbortOwned) {
+                writer.writeBoolean(true);
+            }
         }
         return writer.toArray();
     }
 
     static StatusCommand read(ByteReader reader) {
-        return new StatusCommand(reader.readLong(), requireNonNull(RequestGuard.read(reader)), ANY_SCHEMA_VERSION);
+        return new StatusCommand(
+                reader.readLong(),
+                requireNonNull(RequestGuard.read(reader)),
+                reader.getRemaining() > 0 && reader.readBoolean(),
+                ANY_SCHEMA_VERSION);
     }
 
     static StatusCommand readBeforeUpgrade(ByteReader reader) {
         return new StatusCommand(
                 reader.readLong(),
                 RequestGuard.createBeforeUpgrade(new RequestId(reader.readRaw(RequestId.LENGTH))),
+                false,
                 ANY_SCHEMA_VERSION);
     }
 
     private @Nullable Status settleStatus(Workspace workspace, long timestampMicros) {
         byte[] statusKey = guard.id().getStatusKey(token);
         List<OwnedOutcome> reported = OwnedOutcome.readRow(workspace, statusKey);
-        OwnedOutcome entry = guard.settleStatus(workspace, timestampMicros, token, reported);
+        OwnedOutcome entry = guard.settleStatus(workspace, timestampMicros, token, reported, isAbortOwned);
         if (entry == null) {
             return null;
         }

@@ -39,6 +39,11 @@ public record Requester(Owner owner, List<Resource> targets) {
             return scope.stream().anyMatch(resource -> resource.keyspace() == null);
         }
 
+        /** Whether {@code other} is the same role, with no resource outside {@link #scope}. */
+        public boolean containsOwner(Owner other) {
+            return role.equals(other.role) && other.scope.stream().allMatch(this::containsResource);
+        }
+
         private boolean containsResource(Resource target) {
             return scope.stream().anyMatch(resource -> resource.contains(target));
         }

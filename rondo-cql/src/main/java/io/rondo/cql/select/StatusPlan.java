@@ -117,7 +117,11 @@ public final class StatusPlan implements Plan {
         GuardedSubmission.submit(
                 execution,
                 id.requestId(),
-                guard -> new StatusCommand(id.token(), guard, execution.getSchemaVersion()),
+                guard -> new StatusCommand(
+                        id.token(),
+                        guard,
+                        execution.getFeatureLevel().supportsRelease07(),
+                        execution.getSchemaVersion()),
                 callback);
     }
 

@@ -50,7 +50,9 @@ public abstract sealed class CommandPlan implements Plan permits WritePlan, Tran
 
     @Override
     public final void execute(Execution execution) {
-        String newFeature = getSource().newFeature();
+        String newFeature = execution.getFeatureLevel().supportsRelease07()
+                ? null
+                : getSource().newFeature();
         if (newFeature != null) {
             Features.checkAvailable(execution.getFeatureLevel(), newFeature);
         }

@@ -10,25 +10,33 @@ import com.datastax.oss.protocol.internal.response.result.Rows;
 import io.rondo.cql.Murmur3Partitioner;
 import io.rondo.cql.type.Values;
 import io.rondo.protocol.ring.FeatureLevel;
-import io.rondo.testing.KnownBug;
 import java.io.IOException;
 import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
+@ParameterizedClass
+@ValueSource(ints = {1, 7})
 class RequestOwnerTest extends LoginTestBase {
     private static final String STATUS_BY_ID = "SELECT status FROM system.transactions WHERE id = '%d:%s'";
     private static final String STATUS_OF_T = "SELECT transaction_status(%2$s) FROM ks.t WHERE k = 1";
     private static final String STATUS_OF_WALLETS = "SELECT transaction_status(%2$s) FROM ks.wallets WHERE k = 1";
 
-    private final UUID id = Uuids.timeBased();
-    private final String credit = "UPDATE ks.wallets USING REQUEST_ID " + id + " SET coins += 1 WHERE k = 1";
-    private final String insert = "INSERT INTO ks.t (k) VALUES (1) USING REQUEST_ID " + id;
+    private final UUID id;
+    private final String credit;
+    private final String insert;
     private RawClient guest;
     private RawClient shop;
+
+    RequestOwnerTest(int uuidVersion) {
+        id = uuidVersion == 1 ? Uuids.timeBased() : new UUID(System.currentTimeMillis() << 16 | 0x7000, Long.MIN_VALUE);
+        credit = "UPDATE ks.wallets USING REQUEST_ID " + id + " SET coins += 1 WHERE k = 1";
+        insert = "INSERT INTO ks.t (k) VALUES (1) USING REQUEST_ID " + id;
+    }
 
     @BeforeEach
     void createRoles() throws IOException {
@@ -39,27 +47,50 @@ class RequestOwnerTest extends LoginTestBase {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {STATUS_BY_ID, STATUS_OF_T})
-    void requestNeverAppliesAfterAnotherRoleWasToldOfItsAbort(String query) throws IOException {
+    @ValueSource(strings = {STATUS_BY_ID, STATUS_OF_T, STATUS_OF_WALLETS})
+    void roleThatMayModifyATableOfTheRequestAbortsItForEveryRole(String query) throws IOException {
+        runStatement(admin, "GRANT MODIFY ON ks.wallets TO guest");
         assertThat(readStatus(guest, query)).isEqualTo("ABORTED");
+        runStatement(admin, "REVOKE MODIFY ON ks.wallets FROM guest");
 
         assertError(shop.query(credit), ErrorCode.INVALID, "ABORTED");
-
+        assertError(admin.query(credit), ErrorCode.INVALID, "ABORTED");
         assertThat(readStatus(shop, STATUS_BY_ID)).isEqualTo("ABORTED");
         assertThat(readStatus(admin, STATUS_OF_WALLETS)).isEqualTo("ABORTED");
-        assertThat(readStatus(guest, query)).isEqualTo("ABORTED");
+        assertThat(readStatus(guest, STATUS_BY_ID)).isEqualTo("ABORTED");
         assertError(guest.query(insert), ErrorCode.INVALID, "ABORTED");
         assertThat(readCoins()).isZero();
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {STATUS_BY_ID, STATUS_OF_T})
+    void roleCannotAbortARequestOnTablesThatItMayNotModify(String query) throws IOException {
+        assertThat(readStatus(guest, query)).isEqualTo("ABORTED");
+
+        runStatement(shop, credit);
+
+        assertThat(readCoins()).isEqualTo(1);
+        assertThat(readStatus(shop, STATUS_BY_ID)).isEqualTo("APPLIED");
+        assertThat(readStatus(admin, STATUS_BY_ID)).isEqualTo("APPLIED");
+        assertThat(readStatus(guest, query)).isEqualTo("ABORTED");
+        assertError(guest.query(insert), ErrorCode.INVALID, "ABORTED");
+    }
+
     @Test
-    void roleCannotAbortARequestOnTablesThatItMayNotModify() throws IOException {
-        queryStatus(guest, STATUS_BY_ID);
+    void queryAfterANewGrantAlsoAbortsTheRequestsOnThatTable() throws IOException {
+        assertThat(readStatus(guest, STATUS_BY_ID)).isEqualTo("ABORTED");
+        runStatement(admin, "GRANT MODIFY ON ks.wallets TO guest");
 
-        shop.query(credit);
+        assertThat(readStatus(guest, STATUS_OF_WALLETS)).isEqualTo("ABORTED");
 
-        int coins = readCoins();
-        KnownBug.expectFailure("K14", () -> assertThat(coins).isEqualTo(1));
+        assertError(shop.query(credit), ErrorCode.INVALID, "ABORTED");
+    }
+
+    @Test
+    void superuserAbortsTheRequestOfAnyRole() throws IOException {
+        assertThat(readStatus(admin, STATUS_BY_ID)).isEqualTo("ABORTED");
+
+        assertError(shop.query(credit), ErrorCode.INVALID, "ABORTED");
     }
 
     @Test
