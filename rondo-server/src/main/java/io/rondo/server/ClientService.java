@@ -126,6 +126,9 @@ final class ClientService {
                 .getIo()
                 .scheduleWithFixedDelay(
                         this::runSweepStep, sweepIntervalMicros, sweepIntervalMicros, TimeUnit.MICROSECONDS);
+        var _ = loops.getControlLoop()
+                .getIo()
+                .scheduleWithFixedDelay(processor::resumeValidations, 1, 1, TimeUnit.SECONDS);
         inviteDrivers();
         if (hasTakenAddress) {
             RECONNECTION_DELAYS_MILLIS.forEach(this::scheduleReconnection);

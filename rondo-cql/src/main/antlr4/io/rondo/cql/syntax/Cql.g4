@@ -123,11 +123,29 @@ tableWord : TABLE | COLUMNFAMILY ;
 ifExists : IF EXISTS ;
 ifNotExists : IF NOT EXISTS ;
 
-definition : identifier type STATIC? ;
+definition : identifier type STATIC? (NOT NULL)? (CHECK checkRules)? ;
+
+// OR and the operators after '>=' are parsed so that the error can name them.
+checkRules : checkRule ((AND | OR) checkRule)* ;
+
+checkRule
+    : '(' checkRules ')'
+    | (column=identifier IS)? NOT NULL
+    | column=identifier checkComparison
+    | function=identifier ('(' column=identifier? ')' checkComparison?)?
+    ;
+
+checkComparison
+    : operator=('=' | '!=' | '<' | '<=' | '>' | '>=' | IN | LIKE | CONTAINS) expression
+    | operator=BETWEEN expression AND expression
+    ;
 tableElement
     : definition (PRIMARY KEY)?
+    | tableCheck
     | PRIMARY KEY '(' (identifier | '(' partitionKey=identifiers ')') (',' clusteringKey=identifiers)? ')'
     ;
+tableCheck : CHECK '(' checkRules ')' ;
+
 tableOption : CLUSTERING ORDER BY '(' orderings ')' | COMPACT STORAGE | property ;
 properties : property (AND property)* ;
 property : (identifier | NULL) '=' expression ;
@@ -138,6 +156,7 @@ alteration
     | RENAME ifExists? identifier TO identifier (AND identifier TO identifier)*               # renameAlteration
     | WITH properties                                                                         # optionsAlteration
     | ALTER identifier TYPE type                                                              # typeAlteration
+    | ALTER ifExists? identifier (CHECK checkRules | DROP CHECK)                              # checkAlteration
     ;
 
 type : (name | SET) ('<' type (',' (type | INTEGER))* '>')? ;
@@ -166,7 +185,7 @@ name : (keyspace=identifier '.')? object=identifier ;
 identifiers : identifier (',' identifier)* ;
 identifier
     : IDENTIFIER | QUOTED_IDENTIFIER | NUMERIC_TYPE | COPY
-    | AGGREGATE | AGGREGATES | ALL | ANN | AS | BETWEEN | CAST | CLUSTER | CLUSTERING | COMMIT | COMPACT | CONTAINS
+    | AGGREGATE | AGGREGATES | ALL | ANN | AS | BETWEEN | CAST | CHECK | CLUSTER | CLUSTERING | COMMIT | COMPACT | CONTAINS
     | COUNTER | CUSTOM | DEFAULT | DISTINCT | END | EXISTS | FILTERING | FUNCTION | FUNCTIONS | GROUP | INTERNALS
     | JSON | KEY | KEYSPACES | LET | LIKE | LIST | NOSUPERUSER | ONLY | PARTITION | PASSWORD | PER | PERMISSION
     | PERMISSIONS | REPLACE | REQUEST_ID | ROLE | ROLES | STATIC | STORAGE | SUPERUSER | TABLES | THEN | TIMESTAMP
@@ -192,6 +211,7 @@ BEGIN : 'begin' ;
 BETWEEN : 'between' ;
 BY : 'by' ;
 CAST : 'cast' ;
+CHECK : 'check' ;
 CLUSTER : 'cluster' ;
 CLUSTERING : 'clustering' ;
 COLUMNFAMILY : 'columnfamily' ;

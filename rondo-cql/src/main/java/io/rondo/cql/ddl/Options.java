@@ -84,8 +84,7 @@ final class Options {
         if (!ignored.isEmpty()) {
             warnings.add("These table options have no effect: " + String.join(", ", ignored));
         }
-        return new Table(
-                table.keyspace(), table.name(), table.id(), table.columns(), table.nextColumnId(), ttlSeconds, comment);
+        return table.withOptions(ttlSeconds, comment);
     }
 
     private static int parseTtl(String text) {

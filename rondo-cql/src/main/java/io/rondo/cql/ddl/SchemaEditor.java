@@ -1,6 +1,8 @@
 package io.rondo.cql.ddl;
 
 import io.rondo.cql.CqlException;
+import io.rondo.cql.Features;
+import io.rondo.cql.schema.Constraint;
 import io.rondo.cql.schema.Keyspace;
 import io.rondo.cql.schema.Schema;
 import io.rondo.cql.schema.SchemaScope;
@@ -20,6 +22,7 @@ import io.rondo.cql.type.UserType;
 import io.rondo.protocol.ring.FeatureLevel;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import java.util.function.BiFunction;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
@@ -35,6 +38,7 @@ public final class SchemaEditor {
     private final List<String> warnings = new ArrayList<>();
     private FeatureLevel featureLevel = FeatureLevel.LATEST;
     private int metadataLossCount;
+    private Constraint.Validation validation = new Constraint.Validation(0, new UUID(0, 0));
 
     public SchemaEditor(Schema schema, @Nullable String sessionKeyspace, Replication replication) {
         this.schema = schema;
@@ -54,8 +58,22 @@ public final class SchemaEditor {
         metadataLossCount = lossCount;
     }
 
+    /** Marks the constraints that a statement adds to a table which may have rows. */
+    public void setValidation(Constraint.Validation newValidation) {
+        validation = newValidation;
+    }
+
     /** Returns the new schema, or throws a {@link CqlException}. */
     public Schema apply(SchemaStatement statement) {
+        Schema changed = applyStatement(statement);
+        if (changed.getTables().anyMatch(table -> !table.constraints().isEmpty())) {
+            Features.checkAvailable(featureLevel, "CHECK");
+            throw CqlException.unsupported("CHECK");
+        }
+        return changed;
+    }
+
+    private Schema applyStatement(SchemaStatement statement) {
         return switch (statement) {
             case CreateKeyspace create -> createKeyspace(create);
             case AlterKeyspace alter -> {
@@ -127,7 +145,7 @@ public final class SchemaEditor {
     }
 
     private Table alterTable(Keyspace keyspace, Table table, AlterTable statement) {
-        Table altered = TableEditor.alter(table, statement.alteration(), keyspace, warnings);
+        Table altered = TableEditor.alter(table, statement.alteration(), keyspace, validation, warnings);
         schema.history()
                 .findConflicts(altered)
                 .filter(former ->

@@ -1,10 +1,13 @@
 package io.rondo.cql.ddl;
 
 import io.rondo.cql.CqlException;
+import io.rondo.cql.command.CompiledRule;
 import io.rondo.cql.schema.Column;
+import io.rondo.cql.schema.Constraint;
 import io.rondo.cql.schema.Keyspace;
 import io.rondo.cql.schema.Table;
 import io.rondo.cql.schema.TypeResolver;
+import io.rondo.cql.syntax.CheckRule;
 import io.rondo.cql.syntax.DataStatement.Ordering;
 import io.rondo.cql.syntax.SchemaStatement.Alteration;
 import io.rondo.cql.syntax.SchemaStatement.CreateTable;
@@ -19,6 +22,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Builds and alters the definition of a table. */
 final class TableEditor {
@@ -33,13 +37,25 @@ final class TableEditor {
             columns.add(createColumn(definition, columns.size(), keyspace, statement));
         }
         Table table = new Table(keyspace.name(), statement.table().name(), id, columns, columns.size(), 0, "");
-        return validate(Options.applyTableOptions(table, statement.options(), warnings));
+        return validate(Options.applyTableOptions(
+                addConstraints(table, statement.columns(), null), statement.options(), warnings));
     }
 
-    static Table alter(Table table, Alteration alteration, Keyspace keyspace, Collection<String> warnings) {
+    /** @param validation marks the new constraints that stored rows may violate */
+    static Table alter(
+            Table table,
+            Alteration alteration,
+            Keyspace keyspace,
+            Constraint.Validation validation,
+            Collection<String> warnings) {
         return validate(
                 switch (alteration) {
-                    case Alteration.Add add -> addColumns(table, add, keyspace);
+                    case Alteration.Add add -> addColumns(table, add, keyspace, validation);
+                    case Alteration.SetCheck check ->
+                        check.isConditional() && table.findColumn(check.column()) == null
+                                ? table
+                                : ConstraintEditor.setRules(
+                                        table, table.getColumn(check.column()), check.rules(), validation);
                     case Alteration.Drop drop -> dropColumns(table, drop);
                     case Alteration.Rename rename -> renameColumns(table, rename);
                     case Alteration.SetOptions change -> Options.applyTableOptions(table, change.options(), warnings);
@@ -96,15 +112,34 @@ final class TableEditor {
         return new Column(definition.name(), id, TypeResolver.resolve(definition.type(), keyspace), kind, -1, false);
     }
 
-    private static Table addColumns(Table table, Alteration.Add add, Keyspace keyspace) {
+    private static Table addColumns(
+            Table table, Alteration.Add add, Keyspace keyspace, Constraint.Validation validation) {
         List<Column> columns = new ArrayList<>(table.columns());
         int id = table.nextColumnId();
-        for (Definition definition : add.definitions()) {
-            if (!add.isConditional() || table.findColumn(definition.name()) == null) {
-                columns.add(createValueColumn(definition, id++, keyspace));
+        List<Definition> definitions = add.definitions().stream()
+                .filter(definition -> !add.isConditional() || table.findColumn(definition.name()) == null)
+                .toList();
+        for (Definition definition : definitions) {
+            columns.add(createValueColumn(definition, id++, keyspace));
+        }
+        return addConstraints(table.withColumns(columns), definitions, validation);
+    }
+
+    /** A new column is null in every stored row, which only NOT NULL forbids. */
+    private static Table addConstraints(
+            Table table, List<Definition> newColumns, Constraint.@Nullable Validation validation) {
+        Table constrained = validate(table);
+        for (Definition definition : newColumns) {
+            List<CheckRule> rules = definition.rules();
+            if (!rules.isEmpty()) {
+                constrained = ConstraintEditor.setRules(
+                        constrained,
+                        table.getColumn(definition.name()),
+                        rules,
+                        rules.contains(CheckRule.NOT_NULL) ? validation : null);
             }
         }
-        return table.withColumns(columns);
+        return constrained;
     }
 
     private static Table dropColumns(Table table, Alteration.Drop drop) {
@@ -167,6 +202,7 @@ final class TableEditor {
                 throw CqlException.invalid("Cannot set default_time_to_live on counter table " + table);
             }
         }
+        CompiledRule.compileRules(table);
         return table;
     }
 

@@ -93,6 +93,9 @@ final class TypeEditor {
             if (add.isConditional() && type.fieldNames().contains(field.name())) {
                 continue;
             }
+            if (!field.rules().isEmpty()) {
+                throw CqlException.unsupported("a constraint on a field of a user-defined type");
+            }
             DataType fieldType = TypeResolver.resolve(field.type(), keyspace);
             if (field.isStatic()
                     || fieldType == NativeType.COUNTER

@@ -109,6 +109,11 @@ public final class RequestProcessor {
         return accessControl == null ? schema : CompletableFuture.allOf(schema, accessControl.refreshRoles());
     }
 
+    /** Retries the validations of constraints that a failure has interrupted. Call periodically. */
+    public void resumeValidations() {
+        schemaCommands.resumeValidations();
+    }
+
     /** Records in the schema that the upgrade from release 0.4.0 is complete, if it is. Call periodically. */
     public CompletableFuture<?> recordUpgrade() {
         return schemaCommands.recordUpgrade();

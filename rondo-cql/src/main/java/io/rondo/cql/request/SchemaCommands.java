@@ -1,17 +1,26 @@
 package io.rondo.cql.request;
 
+import com.datastax.oss.protocol.internal.ProtocolConstants.SchemaChangeTarget;
+import com.datastax.oss.protocol.internal.ProtocolConstants.SchemaChangeType;
 import com.datastax.oss.protocol.internal.response.event.SchemaChangeEvent;
 import com.datastax.oss.protocol.internal.response.result.SchemaChange;
 import io.rondo.cql.CqlException;
 import io.rondo.cql.StoredValue;
 import io.rondo.cql.auth.AccessControl;
+import io.rondo.cql.auth.Grant;
 import io.rondo.cql.ddl.SchemaDiff;
 import io.rondo.cql.ddl.SchemaEditor;
 import io.rondo.cql.plan.Result;
 import io.rondo.cql.priority.Costs;
+import io.rondo.cql.schema.Constraint;
 import io.rondo.cql.schema.Schema;
 import io.rondo.cql.schema.SchemaScope;
+import io.rondo.cql.schema.Table;
+import io.rondo.cql.select.ValidationScan;
+import io.rondo.cql.syntax.CheckRule;
 import io.rondo.cql.syntax.QualifiedName;
+import io.rondo.cql.syntax.RoleStatement.Permission;
+import io.rondo.cql.syntax.RoleStatement.Resource;
 import io.rondo.cql.syntax.SchemaStatement;
 import io.rondo.cql.syntax.Statement;
 import io.rondo.cql.system.SystemSchema;
@@ -27,18 +36,107 @@ import org.jspecify.annotations.Nullable;
  * majority of every range, after which no node can read or write with an older definition of a table.
  */
 final class SchemaCommands {
+    private static final long VALIDATION_TIMEOUT_SECONDS = 60;
     private static final long COVERAGE_POLL_MILLIS = 10;
     private static final long COVERAGE_TIMEOUT_MICROS = 8_000_000;
 
     private final Environment environment;
+    private final ConstraintValidator validator;
 
     SchemaCommands(Environment environment) {
         this.environment = environment;
+        validator = new ConstraintValidator(environment, this::awaitCoverage);
     }
 
     void changeSchema(Request request, SchemaStatement statement, @Nullable String keyspace) {
         checkUserKeyspace(statement.getTarget(), keyspace);
         startChange(request);
+        request.continueAfter(
+                testAddedColumns(request, statement, keyspace), _ -> commitChange(request, statement, keyspace));
+    }
+
+    /** Retries interrupted validations of constraints. Call it periodically. */
+    void resumeValidations() {
+        validator.resumeValidations();
+    }
+
+    /** A failed validation removes only constraints, so a NOT NULL column is refused before it is added to a table that has rows. */
+    private CompletableFuture<?> testAddedColumns(
+            Request request, SchemaStatement statement, @Nullable String keyspace) {
+        if (!(statement instanceof SchemaStatement.AlterTable alter
+                && alter.alteration() instanceof SchemaStatement.Alteration.Add add
+                && add.definitions().stream()
+                        .anyMatch(definition -> definition.rules().contains(CheckRule.NOT_NULL)))) {
+            return CompletableFuture.completedFuture(true);
+        }
+        return environment.schema().refresh().thenCompose(current -> {
+            PendingConstraints pending;
+            try {
+                pending = PendingConstraints.find(
+                        createEditor(request, current.value(), keyspace).apply(statement), statement, keyspace);
+            } catch (CqlException _) {
+                pending = null; // The change itself reports this, unless it is a resend.
+            }
+            return pending == null
+                    ? CompletableFuture.completedFuture(true)
+                    : validator
+                            .testFirstPage(pending.table(), pending.validation())
+                            .thenApply(violation -> {
+                                if (violation.isPresent()) {
+                                    throw createViolationError(request, violation.get());
+                                }
+                                return true;
+                            });
+        });
+    }
+
+    private void awaitValidation(Request request, PendingConstraints pending, List<String> warnings) {
+        Table table = pending.table();
+        var verdict = validator
+                .validateTable(table, pending.validation())
+                .orTimeout(VALIDATION_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                .exceptionally(_ -> {
+                    throw CqlException.writeTimeout(
+                            "Writes obey the constraint, and the validation of the rows of table " + table
+                                    + " continues. DESCRIBE TABLE shows its result.");
+                });
+        request.continueAfter(verdict, violation -> {
+            Schema schema = environment.schema().getSnapshot().value();
+            awaitFence(request, schema, () -> {
+                if (!pending.areValidatedIn(schema)) {
+                    throw violation
+                            .map(found -> createViolationError(request, found))
+                            .orElseGet(
+                                    () -> CqlException.invalid(
+                                            "The constraint was not added to table " + table
+                                                    + ", because another statement replaced it or another node found a row that violates it"));
+                }
+                request.respond(
+                        new SchemaChange(
+                                SchemaChangeType.UPDATED,
+                                SchemaChangeTarget.TABLE,
+                                table.keyspace(),
+                                table.name(),
+                                null),
+                        warnings);
+            });
+        });
+    }
+
+    private CqlException createViolationError(Request request, ValidationScan.Violation violation) {
+        AccessControl accessControl = environment.accessControl();
+        Grant select = new Grant(
+                Permission.SELECT,
+                new Resource(violation.table().keyspace(), violation.table().name()));
+        boolean mayRead = accessControl == null
+                || request.getSession().getIdentity(accessControl).findDenial(List.of(select)) == null;
+        return CqlException.invalid("%s violates %s; the constraint was not added"
+                .formatted(
+                        mayRead ? "The row with " + violation.row() : "A row, whose key needs SELECT permission,",
+                        violation.constraint()));
+    }
+
+    private void commitChange(Request request, SchemaStatement statement, @Nullable String keyspace) {
         List<String> warnings = new ArrayList<>();
         AccessControl accessControl = environment.accessControl();
         StoredValue.Guard guard = request.createMetadataGuard();
@@ -46,13 +144,18 @@ final class SchemaCommands {
                 accessControl != null ? new SchemaGrants(accessControl, request.getSession()) : _ -> null;
         var update = updateSchema(guard, grants, current -> {
             SchemaEditor editor = createEditor(request, current, keyspace);
-            editor.setFeatureLevel(environment.cluster().getFeatureLevel());
+
             Schema changed = editor.apply(statement);
             warnings.clear();
             warnings.addAll(editor.getWarnings());
             return changed.withKeyChangeAfter(current, environment.clock().getLatestMicros() / 1000);
         });
         request.continueAfter(update, change -> {
+            PendingConstraints pending = PendingConstraints.find(change.after(), statement, keyspace);
+            if (pending != null) {
+                awaitValidation(request, pending, warnings);
+                return;
+            }
             List<SchemaChangeEvent> events = SchemaDiff.compute(change.before(), change.after());
             if (events.isEmpty()) {
                 awaitFence(
@@ -95,7 +198,7 @@ final class SchemaCommands {
                 .schema()
                 .updateSnapshot(current ->
                         canRaiseFence(current) ? current.value().withFence(current.version() + 1) : current.value())
-                .thenCompose(change -> awaitCoverage(change.after()));
+                .thenCompose(change -> awaitCoverage(change.after().fenceVersion()));
     }
 
     /** A restore needs the first versions of the register for itself. No table is usable before the version that ends it. */
@@ -145,7 +248,7 @@ final class SchemaCommands {
 
     /** Also waits for the fence of an earlier statement, because this one may reuse the name that it dropped. */
     private void awaitFence(Request request, Schema schema, Runnable onSuccess) {
-        request.continueAfter(awaitCoverage(schema), isCovered -> {
+        request.continueAfter(awaitCoverage(schema.fenceVersion()), isCovered -> {
             if (!isCovered) {
                 // Not TruncateError: drivers resend after it, and a second TRUNCATE would erase later writes.
                 throw CqlException.writeTimeout(
@@ -157,8 +260,8 @@ final class SchemaCommands {
         });
     }
 
-    private CompletableFuture<Boolean> awaitCoverage(Schema schema) {
-        return pollCoverage(schema.fenceVersion(), environment.clock().getMonotonicMicros() + COVERAGE_TIMEOUT_MICROS);
+    private CompletableFuture<Boolean> awaitCoverage(long version) {
+        return pollCoverage(version, environment.clock().getMonotonicMicros() + COVERAGE_TIMEOUT_MICROS);
     }
 
     private CompletableFuture<Boolean> pollCoverage(long version, long deadlineMicros) {
@@ -185,6 +288,10 @@ final class SchemaCommands {
         }
         SchemaEditor editor =
                 new SchemaEditor(schema, keyspace, environment.cluster().getReplication());
+        editor.setFeatureLevel(environment.cluster().getFeatureLevel());
+        editor.setValidation(new Constraint.Validation(
+                environment.schema().getVersion() + 1,
+                environment.cluster().getLocalNode().hostId()));
         editor.setMetadataLossCount(environment.cluster().countMetadataLosses());
         return editor;
     }

@@ -111,6 +111,15 @@ public final class RowView {
         return value == null ? null : keyValue.set(value);
     }
 
+    public int countCells() {
+        return staticRow.getCellCount() + row.getCellCount();
+    }
+
+    /** Whether the clustered row has a cell that outlives the one of the regular {@code column}, which is not null. */
+    public boolean expiresBeforeRow(Column column) {
+        return row.isOutlived(requireNonNull(row.findCell(column.id())));
+    }
+
     public List<Cell> getCells(Column column) {
         return getRow(column).getCells(column.id());
     }

@@ -69,6 +69,9 @@ public final class StoredRow {
     private int decodedCount;
     private int storedCellCount;
 
+    /** 0 until {@link #isOutlived} needs it. */
+    private long maxRemainingMicros;
+
     /** The index of the next live cell of {@link #reader}. */
     private int cursorIndex;
 
@@ -144,6 +147,7 @@ public final class StoredRow {
         cellCount = 0;
         decodedCount = 0;
         storedCellCount = 0;
+        maxRemainingMicros = 0;
         cursorEndIndex = 0;
         bytes = NO_BYTES;
         scratchCell.clear();
@@ -289,6 +293,21 @@ public final class StoredRow {
             }
         }
         return StructType.pack(fields);
+    }
+
+    /** Whether a cell of this row expires later than {@code cell}. Takes linear time once for each row. */
+    boolean isOutlived(Cell cell) {
+        if (cell.getTtlSeconds() == 0) {
+            return false;
+        }
+        if (maxRemainingMicros == 0) {
+            maxRemainingMicros = getAllCells().stream()
+                    .filter(other -> other.getColumnId() != Cell.EXACT_CLUSTERING)
+                    .mapToLong(other -> other.getRemainingMicros(readMicros, clockGaps))
+                    .max()
+                    .orElseThrow();
+        }
+        return cell.getRemainingMicros(readMicros, clockGaps) < maxRemainingMicros;
     }
 
     public List<Cell> getAllCells() {

@@ -23,7 +23,7 @@ public record KeyHistory(long changeMillis, List<Table> formerTables) {
     KeyHistory withFormerTables(List<Table> addedTables) {
         List<Table> tables = new ArrayList<>(formerTables);
         addedTables.stream()
-                .map(Table::withoutComment)
+                .map(Table::withoutCommentAndConstraints)
                 .filter(table -> SchemaCodec.countBytes(table) <= MAX_FORMER_TABLE_BYTES)
                 .forEach(tables::add);
         int startIndex = tables.size();

@@ -46,7 +46,7 @@ public record Schema(
         Map<String, Map<String, UserType>> typesByKeyspace = new HashMap<>();
         tables.forEach(table -> tablesByKeyspace
                 .computeIfAbsent(table.keyspace(), _ -> new HashMap<>())
-                .put(table.name(), table.withoutComment()));
+                .put(table.name(), table.withoutCommentAndConstraints()));
         types.forEach(type -> typesByKeyspace
                 .computeIfAbsent(type.keyspace(), _ -> new HashMap<>())
                 .put(type.name(), type));

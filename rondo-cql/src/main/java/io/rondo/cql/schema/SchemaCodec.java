@@ -16,6 +16,7 @@ import io.rondo.cql.type.UserType;
 import io.rondo.protocol.api.Register;
 import io.rondo.protocol.bytes.ByteReader;
 import io.rondo.protocol.bytes.ByteWriter;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -36,6 +37,9 @@ public final class SchemaCodec implements StoredValue.Codec<Schema> {
 
     /** Set only once every node runs release 0.6.0. */
     private static final int HAS_CANONICAL_NAN = 2;
+
+    /** The constraints of the column follow. Set only at the feature level of release 0.7.0. */
+    private static final int HAS_CONSTRAINTS = 4;
 
     /** Reads {@link Schema#fenceVersion}, which follows the format version, without decoding the rest of {@code value}. */
     public static long readFenceVersion(Register.Value value) {
@@ -91,7 +95,7 @@ public final class SchemaCodec implements StoredValue.Codec<Schema> {
         List<InheritedLoss> losses = reader.getRemaining() == 0 ? List.of() : reader.readList(InheritedLoss::read);
         long keyChangeMillis = reader.getRemaining() == 0 ? 0 : reader.readLong();
         List<Table> formerTables =
-                reader.getRemaining() == 0 ? List.of() : reader.readList(input -> readTable(input, input.readString()));
+                reader.getRemaining() == 0 ? List.of() : reader.readList(SchemaCodec::readQualifiedTable);
         return new Schema(
                 keyspaces,
                 nextTableId,
@@ -131,17 +135,29 @@ public final class SchemaCodec implements StoredValue.Codec<Schema> {
     }
 
     static int countBytes(Table formerTable) {
+        return encodeTable(formerTable).length;
+    }
+
+    public static byte[] encodeTable(Table table) {
         ByteWriter writer = Writers.create(256);
-        writeFormerTable(formerTable, writer);
-        return writer.getLength();
+        writeQualifiedTable(table, writer);
+        return writer.toArray();
+    }
+
+    public static Table decodeTable(byte[] encoded) {
+        return readQualifiedTable(new ByteReader(encoded));
     }
 
     private static void writeKeyHistory(KeyHistory history, ByteWriter writer) {
         writer.writeLong(history.changeMillis())
-                .writeList(history.formerTables(), (target, each) -> writeFormerTable(each, target));
+                .writeList(history.formerTables(), (target, each) -> writeQualifiedTable(each, target));
     }
 
-    private static void writeFormerTable(Table table, ByteWriter writer) {
+    private static Table readQualifiedTable(ByteReader reader) {
+        return readTable(reader, reader.readString());
+    }
+
+    private static void writeQualifiedTable(Table table, ByteWriter writer) {
         writer.writeString(table.keyspace());
         writeTable(table, writer);
     }
@@ -156,13 +172,14 @@ public final class SchemaCodec implements StoredValue.Codec<Schema> {
     private static void writeFormerColumn(FormerColumn former, ByteWriter writer) {
         writer.writeString(former.keyspace());
         writer.writeString(former.table());
-        writeColumn(former.column(), writer);
+        writeColumn(former.column(), List.of(), writer);
         writer.writeBoolean(former.isDropped());
     }
 
     private static FormerColumn readFormerColumn(ByteReader reader) {
         String keyspace = reader.readString();
-        return new FormerColumn(keyspace, reader.readString(), readColumn(reader, keyspace), reader.readBoolean());
+        return new FormerColumn(
+                keyspace, reader.readString(), readColumn(reader, keyspace, new ArrayList<>()), reader.readBoolean());
     }
 
     private static void writeKeyspace(Keyspace keyspace, ByteWriter writer) {
@@ -182,40 +199,50 @@ public final class SchemaCodec implements StoredValue.Codec<Schema> {
     private static void writeTable(Table table, ByteWriter writer) {
         writer.writeString(table.name());
         writer.writeVarint(table.id())
-                .writeList(table.columns(), (target, each) -> writeColumn(each, target))
+                .writeList(table.columns(), (target, each) -> writeColumn(each, table.getConstraints(each), target))
                 .writeVarint(table.nextColumnId())
                 .writeVarint(table.defaultTtlSeconds());
         writer.writeString(table.comment());
     }
 
     private static Table readTable(ByteReader reader, String keyspace) {
+        List<Constraint> constraints = new ArrayList<>();
         return new Table(
                 keyspace,
                 reader.readString(),
                 reader.readVarint(),
-                reader.readList(input -> readColumn(input, keyspace)),
+                reader.readList(input -> readColumn(input, keyspace, constraints)),
                 reader.readVarint(),
                 reader.readVarint(),
-                reader.readString());
+                reader.readString(),
+                constraints);
     }
 
-    private static void writeColumn(Column column, ByteWriter writer) {
+    private static void writeColumn(Column column, List<Constraint> constraints, ByteWriter writer) {
         writer.writeString(column.name());
         writer.writeVarint(column.id());
         writeType(column.type(), writer);
         writer.writeByte(column.kind().ordinal())
                 .writeVarint(column.position() + 1L)
                 .writeByte((column.isDescending() ? IS_DESCENDING : 0)
-                        | (column.hasCanonicalNan() ? HAS_CANONICAL_NAN : 0));
+                        | (column.hasCanonicalNan() ? HAS_CANONICAL_NAN : 0)
+                        | (constraints.isEmpty() ? 0 : HAS_CONSTRAINTS));
+        if (!constraints.isEmpty()) {
+            writer.writeList(constraints, (target, each) -> each.write(target));
+        }
     }
 
-    private static Column readColumn(ByteReader reader, String keyspace) {
+    /** Adds the constraints of the column to {@code constraints}. */
+    private static Column readColumn(ByteReader reader, String keyspace, List<Constraint> constraints) {
         String name = reader.readString();
         int id = reader.readVarint();
         DataType type = readType(reader, keyspace);
         Column.Kind kind = Column.Kind.values()[reader.readByte()];
         int position = reader.readVarint() - 1;
         int flags = reader.readByte();
+        if ((flags & HAS_CONSTRAINTS) != 0) {
+            constraints.addAll(reader.readList(input -> Constraint.read(input, id)));
+        }
         return new Column(
                 name, id, type, kind, position, (flags & IS_DESCENDING) != 0, (flags & HAS_CANONICAL_NAN) != 0);
     }

@@ -3,6 +3,8 @@ package io.rondo.cql.schema;
 import io.rondo.cql.CqlException;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  *     Positive; 0 is free for rows that belong to no table.
  * @param columns in the order of {@code SELECT *}: partition key, clustering key, then static and regular columns by name
  * @param nextColumnId above the ID of every column that the table has ever had
+ * @param constraints by column ID, and for one column the validated one first
  */
 public record Table(
         String keyspace,
@@ -20,13 +23,28 @@ public record Table(
         List<Column> columns,
         int nextColumnId,
         int defaultTtlSeconds,
-        String comment) {
+        String comment,
+        List<Constraint> constraints) {
     private static final Comparator<Column> COLUMN_ORDER = Comparator.comparing(Column::kind)
             .thenComparingInt(Column::position)
             .thenComparing(Column::name);
 
     public Table {
         columns = columns.stream().sorted(COLUMN_ORDER).toList();
+        constraints = constraints.stream()
+                .sorted(Comparator.comparingInt(Constraint::columnId))
+                .toList();
+    }
+
+    public Table(
+            String keyspace,
+            String name,
+            int id,
+            List<Column> columns,
+            int nextColumnId,
+            int defaultTtlSeconds,
+            String comment) {
+        this(keyspace, name, id, columns, nextColumnId, defaultTtlSeconds, comment, List.of());
     }
 
     public List<Column> getColumns(Column.Kind kind) {
@@ -59,18 +77,51 @@ public record Table(
         return column;
     }
 
-    public Table withId(int newId) {
-        return new Table(keyspace, name, newId, columns, nextColumnId, defaultTtlSeconds, comment);
+    public List<Constraint> getConstraints(Column column) {
+        return constraints.stream()
+                .filter(constraint -> constraint.columnId() == column.id())
+                .toList();
     }
 
-    Table withoutComment() {
-        return comment.isEmpty() ? this : new Table(keyspace, name, id, columns, nextColumnId, defaultTtlSeconds, "");
+    public List<Constraint> getConstraints(Constraint.Validation validation) {
+        return constraints.stream()
+                .filter(constraint -> validation.equals(constraint.validation()))
+                .toList();
+    }
+
+    public Table withConstraints(List<Constraint> newConstraints) {
+        return new Table(keyspace, name, id, columns, nextColumnId, defaultTtlSeconds, comment, newConstraints);
+    }
+
+    public Table withOptions(int newDefaultTtlSeconds, String newComment) {
+        return new Table(keyspace, name, id, columns, nextColumnId, newDefaultTtlSeconds, newComment, constraints);
+    }
+
+    public Table withId(int newId) {
+        return new Table(keyspace, name, newId, columns, nextColumnId, defaultTtlSeconds, comment, constraints);
+    }
+
+    /** This table without what affects no result. */
+    Table withoutCommentAndConstraints() {
+        return comment.isEmpty() && constraints.isEmpty()
+                ? this
+                : new Table(keyspace, name, id, columns, nextColumnId, defaultTtlSeconds, "");
     }
 
     public Table withColumns(List<Column> newColumns) {
         int highestId = newColumns.stream().mapToInt(Column::id).max().orElseThrow();
+        Set<Integer> columnIds = newColumns.stream().map(Column::id).collect(Collectors.toSet());
         return new Table(
-                keyspace, name, id, newColumns, Math.max(nextColumnId, highestId + 1), defaultTtlSeconds, comment);
+                keyspace,
+                name,
+                id,
+                newColumns,
+                Math.max(nextColumnId, highestId + 1),
+                defaultTtlSeconds,
+                comment,
+                constraints.stream()
+                        .filter(constraint -> columnIds.contains(constraint.columnId()))
+                        .toList());
     }
 
     @Override

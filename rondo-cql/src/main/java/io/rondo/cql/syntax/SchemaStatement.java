@@ -32,7 +32,7 @@ public sealed interface SchemaStatement extends Statement {
     record DropKeyspace(String keyspace, boolean isConditional) implements SchemaStatement {}
 
     /** A column of a table, or a field of a user-defined type. */
-    record Definition(String name, TypeName type, boolean isStatic) {}
+    record Definition(String name, TypeName type, boolean isStatic, List<CheckRule> rules) {}
 
     record CreateTable(
             QualifiedName table,
@@ -62,6 +62,9 @@ public sealed interface SchemaStatement extends Statement {
 
         /** {@code newNames} is keyed by old name, in statement order. */
         record Rename(Map<String, String> newNames, boolean isConditional) implements Alteration {}
+
+        /** {@code rules} are empty for DROP CHECK. */
+        record SetCheck(String column, List<CheckRule> rules, boolean isConditional) implements Alteration {}
 
         record SetOptions(Map<String, Expression> options) implements Alteration {}
     }

@@ -62,6 +62,9 @@ final class SchemaStatementBuilder {
 
     private static SchemaStatement buildCreateTable(CqlParser.CreateTableContext context) {
         QualifiedName table = readName(context.name());
+        if (context.tableElement().stream().anyMatch(element -> element.tableCheck() != null)) {
+            throw CqlException.unsupported("a CHECK constraint of a table; write it after the type of its column");
+        }
         List<CqlParser.TableElementContext> keys = context.tableElement().stream()
                 .filter(element -> element.PRIMARY() != null)
                 .toList();
@@ -106,7 +109,11 @@ final class SchemaStatementBuilder {
                 .map(definition -> new Definition(
                         readIdentifier(definition.identifier()),
                         ExpressionBuilder.buildType(definition.type()),
-                        definition.STATIC() != null))
+                        definition.STATIC() != null,
+                        CheckRuleBuilder.buildRules(
+                                readIdentifier(definition.identifier()),
+                                definition.NULL() != null,
+                                definition.checkRules())))
                 .toList();
     }
 
@@ -119,6 +126,13 @@ final class SchemaStatementBuilder {
             case CqlParser.RenameAlterationContext rename -> buildRename(rename);
             case CqlParser.OptionsAlterationContext options ->
                 new Alteration.SetOptions(buildOptions(options.properties().property()));
+            case CqlParser.CheckAlterationContext check -> {
+                String column = readIdentifier(check.identifier());
+                yield new Alteration.SetCheck(
+                        column,
+                        CheckRuleBuilder.buildRules(column, false, check.checkRules()),
+                        check.ifExists() != null);
+            }
             default -> throw CqlException.unsupported("changing the type of a column or field");
         };
     }

@@ -154,7 +154,7 @@ public final class Describer {
     private static List<String> describeTable(Table table) {
         Stream<String> columns = table.columns().stream()
                 .map(column -> quoteName(column.name()) + " " + column.type()
-                        + (column.kind() == Column.Kind.STATIC ? " STATIC" : ""));
+                        + (column.kind() == Column.Kind.STATIC ? " STATIC" : "") + describeConstraints(table, column));
         List<Column> clusteringKey = table.getClusteringKey();
         String partitionKey = join(table.getPartitionKey(), column -> quoteName(column.name()));
         String key = (table.getPartitionKey().size() > 1 ? "(" + partitionKey + ")" : partitionKey)
@@ -184,6 +184,14 @@ public final class Describer {
                 "table",
                 quoteName(table.name()),
                 definition + (options.isEmpty() ? "" : " WITH " + String.join("\n    AND ", options)) + ";");
+    }
+
+    private static String describeConstraints(Table table, Column column) {
+        return table.getConstraints(column).stream()
+                .map(constraint -> constraint.isValidated()
+                        ? " " + constraint.formatCql(column.name())
+                        : " /* a new constraint is being validated */")
+                .collect(Collectors.joining());
     }
 
     private static String formatDefinition(String kind, String keyspace, String name, Stream<String> lines) {

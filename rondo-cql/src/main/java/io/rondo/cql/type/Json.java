@@ -44,6 +44,15 @@ public final class Json {
         return Json.<byte @Nullable []>readDocument(json, parser -> new Json().readValue(type, parser));
     }
 
+    /** Whether {@code json} is exactly one JSON value. */
+    public static boolean isValidDocument(String json) {
+        try {
+            return readDocument(json, parser -> parser.skipChildren().hasCurrentToken());
+        } catch (CqlException _) {
+            return false;
+        }
+    }
+
     /** Parses an object into one value for each of {@code names}; an omitted member becomes {@code omitted}. */
     public static List<byte @Nullable []> parseObject(
             List<String> names, List<DataType> types, String json, byte @Nullable [] omitted) {

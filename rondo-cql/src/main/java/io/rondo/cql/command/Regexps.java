@@ -1,0 +1,55 @@
+package io.rondo.cql.command;
+
+import static io.rondo.cql.CqlException.invalid;
+
+import com.google.re2j.Pattern;
+import com.google.re2j.PatternSyntaxException;
+import java.util.regex.MatchResult;
+
+/**
+ * Compiles the patterns of REGEXP constraints. Every replica must get the same result in bounded time, which rules out the backtracking
+ * of {@code java.util.regex}.
+ */
+final class Regexps {
+    /** Also bounds the recursion of a match. */
+    private static final int MAX_PROGRAM_SIZE = 2500;
+
+    /** Bounds the memory of the compilation, which copies the operand of each counted repetition. */
+    private static final int MAX_COPY_COUNT = 1000;
+
+    /** Group 1 is present if the operand may contain another repetition. Group 2 is the highest count. */
+    private static final java.util.regex.Pattern REPETITION =
+            java.util.regex.Pattern.compile("(\\)|\\\\E)?\\{(?:\\d+,)?(\\d+),?}");
+
+    private Regexps() {}
+
+    static Pattern compilePattern(String text) {
+        try {
+            Pattern pattern = estimateCopyCount(text) <= MAX_COPY_COUNT ? Pattern.compile(text) : null;
+            if (pattern == null || pattern.programSize() > MAX_PROGRAM_SIZE) {
+                throw invalid(
+                        "The regular expression '%.100s' exceeds the limit of %d repetitions or %d instructions; bound the length with LENGTH()"
+                                .formatted(text, MAX_COPY_COUNT, MAX_PROGRAM_SIZE));
+            }
+            return pattern;
+        } catch (PatternSyntaxException e) {
+            throw invalid("'%.100s' is not a regular expression in the syntax of RE2: %s"
+                    .formatted(text, e.getDescription()));
+        }
+    }
+
+    /** An upper bound, which takes all repeated groups to be nested. */
+    private static double estimateCopyCount(String text) {
+        double groupCopyCount = 1;
+        double atomCopyCount = 1;
+        for (MatchResult repetition : REPETITION.matcher(text).results().toList()) {
+            double count = Math.max(1, Double.parseDouble(repetition.group(2)));
+            if (repetition.group(1) == null) {
+                atomCopyCount = Math.max(atomCopyCount, count);
+            } else {
+                groupCopyCount *= count;
+            }
+        }
+        return groupCopyCount * atomCopyCount;
+    }
+}
