@@ -152,6 +152,48 @@ class DamagedRowsIT {
     }
 
     @Test
+    void versionsBehindADamagedBlockAreExportedAndCanBeImported() throws IOException {
+        try (TestCluster cluster = new TestCluster(directory)) {
+            cluster.start("--nodes 1 --replication-factor 1");
+            String insert = "INSERT INTO game.items (id, value) VALUES (?, ?)";
+            ByteBuffer oldValue = ByteBuffer.wrap(new byte[] {7});
+            try (CqlSession session = cluster.connect(1)) {
+                session.execute("CREATE KEYSPACE game WITH replication = {'class': 'NetworkTopologyStrategy'}");
+                session.execute("CREATE TABLE game.items (id int PRIMARY KEY, value blob)");
+                IntStream.range(0, 100).forEach(id -> session.execute(insert, id, oldValue));
+            }
+            cluster.run("restart --graceful --all");
+            try (CqlSession session = cluster.connect(1)) {
+                IntStream.range(0, 100).forEach(id -> session.execute(insert, id, createValue(id)));
+            }
+            cluster.run("stop");
+            flipBits(cluster.getNodeDirectory(1).resolve("data/rows"));
+            cluster.run("start --set scrub_interval_ms=20");
+            await().atMost(TestCluster.TIMEOUT).until(() -> cluster.readMetric(1, "rondo_damaged_rows") == 1);
+
+            String host = cluster.getHost(1);
+            assertThat(TestCluster.runSuccessfully(
+                            "admin", "recover-range", "--host", host, "--accept-data-loss", "--accept-partial-copies"))
+                    .contains("exported-rows");
+            await().atMost(TestCluster.TIMEOUT).until(() -> cluster.readMetric(1, "rondo_damaged_rows") == 0);
+
+            try (CqlSession session = cluster.connect(1);
+                    DirectoryStream<Path> files =
+                            Files.newDirectoryStream(cluster.getNodeDirectory(1).resolve("data/exported-rows"))) {
+                String select = "SELECT value FROM game.items";
+                int deletedCount = 100 - session.execute(select).all().size();
+                files.forEach(file -> TestCluster.runSuccessfully("shell", "--host", host, "-f", file.toString()));
+
+                assertThat(deletedCount).isPositive();
+                assertThat(session.execute(select).all())
+                        .hasSize(100)
+                        .filteredOn(row -> oldValue.equals(row.getByteBuffer(0)))
+                        .hasSize(deletedCount);
+            }
+        }
+    }
+
+    @Test
     void repairOfALostRowStoreSurvivesACrash() throws IOException {
         try (TestCluster cluster = new TestCluster(directory)) {
             cluster.start("");

@@ -254,6 +254,7 @@ final class Components {
                 outbox,
                 observer,
                 rowStore,
+                host.rowExporter(),
                 state,
                 watermarks,
                 waits);

@@ -42,6 +42,7 @@ import io.rondo.server.config.NodeConfig;
 import io.rondo.server.disk.DataDirectory;
 import io.rondo.server.disk.DiskMarker;
 import io.rondo.server.disk.Identity;
+import io.rondo.server.disk.RowExportFiles;
 import io.rondo.server.fault.FaultInjector;
 import io.rondo.server.health.HealthMonitor;
 import io.rondo.server.loop.EventLoop;
@@ -350,6 +351,7 @@ final class RunningNode implements MembershipListener, AdministeredNode {
         EngineGroup.Environment environment = new EngineGroup.Environment(
                 loops.getLoopsByEngine(),
                 storage,
+                new RowExportFiles(directory.getPath(), membership),
                 observations,
                 membership,
                 Membership.extendDecoder(RestoreCommand.extendDecoder(Commands::decode)),

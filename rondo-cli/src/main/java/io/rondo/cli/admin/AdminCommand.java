@@ -15,6 +15,7 @@ import io.rondo.server.admin.RecoverRangeRequest;
 import io.rondo.server.admin.RingStatus;
 import io.rondo.server.admin.StepClockRequest;
 import io.rondo.server.admin.SuperuserRequest;
+import io.rondo.server.disk.RowExportFiles;
 import io.rondo.server.format.Json;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -176,6 +177,11 @@ public final class AdminCommand {
             throw new CommandException(report.result().message());
         } else if (!target.isJson) {
             getOutput().println(report.result().message());
+            if (report.ranges().stream().anyMatch(LossReport.RangeLoss::isPartial)) {
+                getOutput()
+                        .println("Before a survivor deletes a readable row that may be outdated, it exports it to '"
+                                + RowExportFiles.DIRECTORY_NAME + "' in its data directory.");
+            }
         }
     }
 

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.rondo.protocol.Settings;
 import io.rondo.protocol.host.Event;
 import io.rondo.protocol.host.Observer;
+import io.rondo.protocol.host.RowExporter;
 import io.rondo.protocol.host.RowStore;
 import io.rondo.protocol.message.RepairRefusal;
 import io.rondo.protocol.message.RepairReply;
@@ -92,6 +93,7 @@ public final class RowRepair {
             Outbox outbox,
             Observer observer,
             RowStore rowStore,
+            RowExporter rowExporter,
             ReplicaState state,
             Watermarks watermarks,
             DependencyWaits waits) {
@@ -108,7 +110,7 @@ public final class RowRepair {
         this.rowStore = rowStore;
         this.state = state;
         this.frontierSync = new FrontierSync(watermarks, waits);
-        this.salvage = new RowSalvage(settings, ring, outbox, rowStore, state, this::mayRepair);
+        this.salvage = new RowSalvage(settings, ring, outbox, rowStore, rowExporter, state, this::mayRepair);
     }
 
     public void startPassIfDue(long nowMicros) {

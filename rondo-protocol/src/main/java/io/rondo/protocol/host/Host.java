@@ -23,6 +23,7 @@ public record Host(
         Network network,
         Journal journal,
         RowStore rowStore,
+        RowExporter rowExporter,
         StreamingBudget streamingBudget,
         LargeInputLocks largeInputLocks,
         LargeRowTokens largeRowTokens,

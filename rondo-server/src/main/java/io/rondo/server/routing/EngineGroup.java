@@ -16,6 +16,7 @@ import io.rondo.protocol.host.StreamingBudget;
 import io.rondo.protocol.message.Message;
 import io.rondo.protocol.message.MessageRouter;
 import io.rondo.protocol.ring.Ranges;
+import io.rondo.server.disk.RowExportFiles;
 import io.rondo.server.loop.EventLoop;
 import io.rondo.server.peer.Connector;
 import io.rondo.server.peer.EngineTransport;
@@ -44,6 +45,7 @@ public final class EngineGroup implements EngineTransport.Receiver, EngineDirect
     public record Environment(
             List<EventLoop> loops,
             Storage storage,
+            RowExportFiles rowExports,
             Observations observations,
             Membership membership,
             CommandDecoder decoder,
@@ -84,6 +86,7 @@ public final class EngineGroup implements EngineTransport.Receiver, EngineDirect
                     transport,
                     observations.getJournal(index),
                     environment.storage().getRowStore(index),
+                    environment.rowExports().createExporter(loops.get(index)),
                     streamingBudget,
                     largeInputLocks,
                     largeRowTokens,

@@ -72,6 +72,9 @@ final class BenchmarkNode implements Network, Journal, RowStore {
                 this,
                 this,
                 this,
+                (_, _, _) -> {
+                    throw new UnsupportedOperationException("a benchmark has no damaged rows");
+                },
                 StreamingBudget.create(Long.MAX_VALUE),
                 new LargeInputLocks(),
                 new LargeRowTokens(),

@@ -58,6 +58,7 @@ public final class EngineLoop implements Replica, Network {
         this.storage = storage;
         this.journal = storage.getObservations().getJournal(loopIndex);
         DataDirectory dataDirectory = process.getMachine().getDataDirectory();
+        SimulatedRowStore rowStore = new SimulatedRowStore(process, storage, loopIndex);
         Host host = new Host(
                 context.nodeId(),
                 context.incarnation(),
@@ -67,7 +68,8 @@ public final class EngineLoop implements Replica, Network {
                 environment.random().split(),
                 this,
                 journal,
-                new SimulatedRowStore(process, storage, loopIndex),
+                rowStore,
+                rowStore::exportRows,
                 streamingBudget,
                 new LargeInputLocks(),
                 largeRowTokens,

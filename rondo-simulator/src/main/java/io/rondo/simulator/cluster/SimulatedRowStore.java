@@ -6,6 +6,7 @@ import io.rondo.protocol.host.RowSnapshot;
 import io.rondo.protocol.host.RowStore;
 import io.rondo.protocol.row.KeyIntervals;
 import io.rondo.protocol.row.Page;
+import io.rondo.protocol.row.Row;
 import io.rondo.protocol.row.Span;
 import io.rondo.protocol.row.Write;
 import io.rondo.simulator.core.Environment;
@@ -74,6 +75,14 @@ final class SimulatedRowStore implements RowStore {
     @Override
     public void readIgnoringDamage(Span span, Consumer<Page> callback) {
         runLater(() -> callback.accept(span.readFrom(table.getRows())));
+    }
+
+    void exportRows(int rangeIndex, List<Row> rows, Consumer<Boolean> callback) {
+        runLater(() -> {
+            boolean isDurable = table.tryExportRows(rows);
+            environment.trace().log("disk", "export of range", rangeIndex, "is durable:", isDurable);
+            runLater(() -> callback.accept(isDurable));
+        });
     }
 
     @Override

@@ -2,10 +2,12 @@ package io.rondo.simulator.disk;
 
 import io.rondo.protocol.row.KeyIntervals;
 import io.rondo.protocol.row.Keys;
+import io.rondo.protocol.row.Row;
 import io.rondo.protocol.row.Span;
 import io.rondo.protocol.row.Write;
 import io.rondo.simulator.core.Invariant;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.NavigableMap;
@@ -42,6 +44,8 @@ public final class RowTable {
     private KeyIntervals filterBounds = KeyIntervals.EMPTY;
 
     private KeyIntervals filterKeys = KeyIntervals.EMPTY;
+    private final List<Row> exportedRows = new ArrayList<>();
+    private boolean isExportFailing;
     private long flushedPosition;
     private long writtenPosition;
     private boolean isCacheFull;
@@ -72,9 +76,29 @@ public final class RowTable {
     public void addFilteredDamage(byte[] start, byte[] end, List<byte[]> lostKeys) {
         filterBounds = filterBounds.union(start, end);
         lostKeys.forEach(key -> filterKeys = filterKeys.union(key, Keys.getSuccessor(key)));
+        markDamaged(start, end);
+    }
+
+    /** Damages an interval and keeps its rows, like those of other files between the keys of a lost file. */
+    public void markDamaged(byte[] start, byte[] end) {
         for (Contents contents : List.of(current, flushed)) {
             contents.damage = contents.damage.union(start, end);
         }
+    }
+
+    public boolean tryExportRows(List<Row> rows) {
+        if (!isExportFailing) {
+            exportedRows.addAll(rows);
+        }
+        return !isExportFailing;
+    }
+
+    public List<Row> getExportedRows() {
+        return exportedRows;
+    }
+
+    public void setExportFailing(boolean isFailing) {
+        isExportFailing = isFailing;
     }
 
     public KeyIntervals getFilteredDamage() {

@@ -313,6 +313,47 @@ class DamageScenarioTest {
 
         assertThat(readStoredRows(1)).isEqualTo(expectedRows);
         assertThat(readStoredRows(4)).isEqualTo(expectedRows);
+        assertThat(getRowTable(1).getExportedRows())
+                .map(Row::key)
+                .containsExactly(TestRows.getKey(TOKEN_A, 2), TestRows.getKey(TOKEN_A, 4));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void forcedRecoveryExportsEveryRowThatItDeletesDespiteACrash(int seed) {
+        List<Row> expectedRows = damageSurvivorWithoutFilter();
+        scenario.forceRange(1, 1, 4);
+        scenario.runFor((long) seed * seed * 20);
+        scenario.restart(1);
+
+        scenario.forceRange(1, 1, 4);
+        awaitRepair(1);
+
+        assertThat(scenario.readVersion(1, TOKEN_A)).isEqualTo(TestRows.NO_WRITER);
+        assertThat(getRowTable(1).getExportedRows())
+                .usingRecursiveFieldByFieldElementComparator()
+                .hasSameElementsAs(expectedRows);
+    }
+
+    @Test
+    void forcedRecoveryDeletesNothingIfTheExportFails() {
+        damageSurvivorWithoutFilter();
+        List<ByteBuf> expectedRows = readStoredRows(1);
+        getRowTable(1).setExportFailing(true);
+
+        scenario.forceRange(1, 1, 4);
+        scenario.runFor(5 * SECOND);
+
+        assertThat(readStoredRows(1)).isEqualTo(expectedRows);
+        assertThat(getRowTable(1).getDamage().isEmpty()).isFalse();
+    }
+
+    /** Loses the nodes 2 and 3. Returns the rows of the token, none of which node 1 knows to be current. */
+    private List<Row> damageSurvivorWithoutFilter() {
+        scenario.loseNodes(2, 3);
+        Span span = Span.ofInterval(Keys.getTokenStart(TOKEN_A), Keys.getTokenEnd(TOKEN_A));
+        getRowTable(1).markDamaged(span.start(), span.end());
+        return span.readFrom(getRowTable(1).getRows()).rows();
     }
 
     @Test
