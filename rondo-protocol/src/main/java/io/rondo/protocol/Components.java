@@ -3,6 +3,7 @@ package io.rondo.protocol;
 import io.rondo.protocol.admission.AdmissionController;
 import io.rondo.protocol.admission.Capacity;
 import io.rondo.protocol.api.CommandDecoder;
+import io.rondo.protocol.archive.ArchiveSource;
 import io.rondo.protocol.backup.BackupSource;
 import io.rondo.protocol.backup.VoteHold;
 import io.rondo.protocol.barrier.BarrierRounds;
@@ -105,6 +106,7 @@ final class Components {
     final CatchUp catchUp;
     final RowRepair rowRepair;
     final BackupSource backupSource;
+    final ArchiveSource archiveSource;
     final VoteHold voteHold;
     final Maintenance maintenance;
     final Scrubber scrubber;
@@ -334,6 +336,7 @@ final class Components {
                 watermarks);
 
         backupSource = new BackupSource(settings, ring, scheduler, state);
+        archiveSource = new ArchiveSource(self, settings, ring, scheduler, failureDetector, outbox, observer, state);
         Checkpointer checkpointer = new Checkpointer(self, settings, outbox, observer, journal, state, catchUpSource);
         maintenance = new Maintenance(
                 settings,

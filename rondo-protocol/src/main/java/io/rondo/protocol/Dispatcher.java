@@ -5,6 +5,7 @@ import io.rondo.protocol.execution.Program;
 import io.rondo.protocol.message.Accept;
 import io.rondo.protocol.message.Accepted;
 import io.rondo.protocol.message.ApplyDelta;
+import io.rondo.protocol.message.Archived;
 import io.rondo.protocol.message.Backoff;
 import io.rondo.protocol.message.Barrier;
 import io.rondo.protocol.message.BarrierReply;
@@ -153,6 +154,7 @@ final class Dispatcher {
             case BarrierResult result -> components.barriers.onResult(range, result);
             case Progress progress -> components.watermarks.onProgress(sender, range, progress);
             case Eviction eviction -> components.watermarks.onEviction(range, eviction);
+            case Archived archived -> components.archiveSource.onArchived(archived);
             case RepairRequest request -> components.rowRepair.onRequest(sender, range, request);
             case Scrub scrub -> components.scrubber.onScrub(sender, range, scrub);
             case RestartNotice notice -> {

@@ -8,6 +8,7 @@ import io.rondo.protocol.api.DeadlineDatabase;
 import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.api.HealthAssessment;
 import io.rondo.protocol.api.ReadResult;
+import io.rondo.protocol.archive.ArchiveSource;
 import io.rondo.protocol.backup.BackupSource;
 import io.rondo.protocol.backup.VoteHold;
 import io.rondo.protocol.host.Event;
@@ -180,6 +181,10 @@ public final class Engine implements Database {
         return components.backupSource;
     }
 
+    public ArchiveSource getArchiveSource() {
+        return components.archiveSource;
+    }
+
     public VoteHold getVoteHold() {
         return components.voteHold;
     }
@@ -250,6 +255,7 @@ public final class Engine implements Database {
                 components.state.dropRange(range);
             }
         }
+        components.state.getArchiveBacklog().reconcileWithTopology();
         components.handshake.start();
         components.maintenance.wake();
     }

@@ -10,6 +10,7 @@ import io.rondo.membership.runtime.Context;
 import io.rondo.membership.state.AdminResult;
 import io.rondo.membership.state.ClusterState;
 import io.rondo.membership.state.Node;
+import io.rondo.protocol.ring.ArchiveConfig;
 import io.rondo.protocol.ring.ClockGaps.Gap;
 import java.util.HashSet;
 import java.util.List;
@@ -17,6 +18,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Handles requests to change the node directory: those of operators, and those of nodes that ask to join. */
 public final class Directory {
@@ -41,6 +43,14 @@ public final class Directory {
 
     public void remove(int nodeId, Consumer<AdminResult> callback) {
         updater.submit(editor -> rules.remove(editor, nodeId), callback);
+    }
+
+    public void setArchive(ArchiveConfig.@Nullable Options options, Consumer<AdminResult> callback) {
+        updater.submit(
+                editor -> options == null
+                        ? ArchiveRules.stopArchive(editor)
+                        : ArchiveRules.startArchive(editor, options, context.clock.getClusterMicros()),
+                callback);
     }
 
     public void cancel(int nodeId, Consumer<AdminResult> callback) {

@@ -10,6 +10,7 @@ import io.rondo.membership.state.Node;
 import io.rondo.membership.state.NodeDescriptor;
 import io.rondo.membership.state.NodeState;
 import io.rondo.membership.state.Plan;
+import io.rondo.protocol.ring.ArchiveConfig;
 import io.rondo.protocol.ring.ClockGaps.Gap;
 import io.rondo.protocol.ring.FeatureLevel;
 import io.rondo.protocol.ring.Loss;
@@ -23,6 +24,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -44,6 +46,7 @@ final class StateEditor {
     private final ArrayDeque<UUID> departedHostIds;
     private final ArrayDeque<Departure> departures;
     private List<Gap> newClockGaps = List.of();
+    private @Nullable ArchiveConfig archive;
     private int nextNodeId;
     private OptionalInt drainingRelease;
     private boolean isPlanStale;
@@ -65,6 +68,7 @@ final class StateEditor {
         this.placements = new ArrayList<>(base.topology().placements());
         this.departedHostIds = new ArrayDeque<>(base.departedHostIds());
         this.departures = new ArrayDeque<>(base.departures());
+        this.archive = base.topology().archive();
         this.nextNodeId = base.nextNodeId();
         this.drainingRelease = base.drainingRelease();
     }
@@ -137,6 +141,16 @@ final class StateEditor {
         isChanged |= !gaps.isEmpty();
     }
 
+    @Nullable
+    ArchiveConfig findArchive() {
+        return archive;
+    }
+
+    void setArchive(@Nullable ArchiveConfig config) {
+        isChanged |= !Objects.equals(archive, config);
+        archive = config;
+    }
+
     void addLoss(long micros, NodeSet nodeIds, BitSet ranges) {
         losses.add(new Loss(epoch, micros, nodeIds, ranges));
         requestPlan();
@@ -176,7 +190,8 @@ final class StateEditor {
                 List.copyOf(placements),
                 List.copyOf(losses),
                 base.topology().clockGaps().appendGaps(newClockGaps),
-                computeFeatureLevel());
+                computeFeatureLevel(),
+                archive);
         return new ClusterState(
                 base.clusterId(),
                 base.replicationFactor(),

@@ -114,7 +114,7 @@ public record RegisterWrite(RegisterName name, Revision revision) implements Com
         revision.writeTo(buffer.writeByte(name.ordinal()));
     }
 
-    private static byte[] createKey(RegisterName name, long version) {
+    static byte[] createKey(RegisterName name, long version) {
         byte[] key = Keys.allocate(Ranges.METADATA_TOKEN, 2 + Long.BYTES);
         ByteBuffer.wrap(key)
                 .position(Keys.TOKEN_LENGTH)

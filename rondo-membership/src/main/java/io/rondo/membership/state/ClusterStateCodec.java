@@ -1,8 +1,11 @@
 package io.rondo.membership.state;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.netty.buffer.ByteBuf;
 import io.rondo.protocol.api.Register;
 import io.rondo.protocol.codec.Wire;
+import io.rondo.protocol.ring.ArchiveConfig;
 import io.rondo.protocol.ring.ClockGaps;
 import io.rondo.protocol.ring.ClockGaps.Gap;
 import io.rondo.protocol.ring.FeatureLevel;
@@ -64,6 +67,8 @@ public final class ClusterStateCodec {
             if (level.supportsRelease07()) {
                 Wire.writeVarint(buffer, level.release());
                 buffer.writeLong(level.raisedMicros());
+                ArchiveConfig archive = state.topology().archive();
+                Wire.writeList(buffer, archive == null ? List.of() : List.of(archive), ClusterStateCodec::writeArchive);
             }
         });
     }
@@ -88,13 +93,21 @@ public final class ClusterStateCodec {
             FeatureLevel level = buffer.isReadable()
                     ? new FeatureLevel(Wire.readIntVarint(buffer), buffer.readLong())
                     : FeatureLevel.PREVIOUS;
+            List<ArchiveConfig> archives = readOptionalList(buffer, ClusterStateCodec::readArchive);
             return new ClusterState(
                     clusterId,
                     parameters.replicationFactor(),
                     nextNodeId,
                     nodesWithReleases,
                     departedHostIds,
-                    new Topology(Math.toIntExact(value.version()), ranges, placements, losses, gaps, level),
+                    new Topology(
+                            Math.toIntExact(value.version()),
+                            ranges,
+                            placements,
+                            losses,
+                            gaps,
+                            level,
+                            archives.isEmpty() ? null : archives.getFirst()),
                     plan,
                     drainingRelease,
                     departures);
@@ -103,6 +116,29 @@ public final class ClusterStateCodec {
 
     private static <T> List<T> readOptionalList(ByteBuf buffer, Function<ByteBuf, T> reader) {
         return buffer.isReadable() ? List.copyOf(Wire.readList(buffer, reader)) : List.of();
+    }
+
+    private static void writeArchive(ByteBuf buffer, ArchiveConfig archive) {
+        ArchiveConfig.Options options = archive.options();
+        Wire.writeBytes(
+                buffer.writeInt(archive.epoch()).writeLong(archive.startMicros()),
+                options.location().getBytes(UTF_8));
+        Wire.writeBytes(buffer, options.keyFile().getBytes(UTF_8));
+        buffer.writeLong(options.retentionMicros())
+                .writeLong(options.baseIntervalMicros())
+                .writeLong(options.spoolBytes());
+    }
+
+    private static ArchiveConfig readArchive(ByteBuf buffer) {
+        return new ArchiveConfig(
+                buffer.readInt(),
+                buffer.readLong(),
+                new ArchiveConfig.Options(
+                        new String(Wire.readBytes(buffer), UTF_8),
+                        new String(Wire.readBytes(buffer), UTF_8),
+                        buffer.readLong(),
+                        buffer.readLong(),
+                        buffer.readLong()));
     }
 
     private static void writeGap(ByteBuf buffer, Gap gap) {

@@ -9,6 +9,7 @@ import io.rondo.protocol.message.BarrierResult;
 import io.rondo.protocol.message.BarrierScope;
 import io.rondo.protocol.replica.RestartHandshake;
 import io.rondo.protocol.replica.Watermarks;
+import io.rondo.protocol.ring.ArchiveConfig;
 import io.rondo.protocol.ring.NodeSet;
 import io.rondo.protocol.ring.Ring;
 import io.rondo.protocol.ring.Shards;
@@ -132,7 +133,9 @@ public final class BarrierRounds {
                 range.getHighestMicros() >= Math.max(1, range.getWatermark().micros())
                         || range.getWatermark().hasExceptions()
                         || range.getComplete().hasExceptions();
-        if (!range.isCurrent() || !(isUndrained || hasTransactions || schedule.needsList)) {
+        // The archive can restore a time only once the watermarks of idle ranges have passed it too.
+        boolean isArchived = ring.getArchiveEpoch() != ArchiveConfig.NO_EPOCH;
+        if (!range.isCurrent() || !(isUndrained || hasTransactions || isArchived || schedule.needsList)) {
             schedule.dueMicros = NOT_DUE;
             return false;
         }

@@ -73,6 +73,7 @@ public final class Checkpointer {
             }
             state.getCheckpointWriter().saveRange(range);
         }
+        state.getArchiveBacklog().saveCheckpoint(limitPosition);
         state.getCheckpointWriter().saveRecoveryBounds();
         state.getCheckpointWriter().saveScrubCursor();
         excludeOwnWrites(startBytes);
@@ -81,9 +82,10 @@ public final class Checkpointer {
         outbox.runAfterSync(() -> journal.release(neededPosition));
     }
 
-    /** The first record that a replay from the last checkpoint, a copy in progress or a lagging replica needs. */
+    /** The first record that a replay from the last checkpoint, a copy in progress, the archive or a lagging replica needs. */
     private long findNeededPosition() {
         long position = Math.min(checkpointPosition, catchUpSource.getOldestPosition());
+        position = Math.min(position, state.getArchiveBacklog().getOldestPosition());
         for (RangeState range : state.getRanges()) {
             position = Math.min(
                     position,

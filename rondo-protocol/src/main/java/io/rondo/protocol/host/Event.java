@@ -99,5 +99,9 @@ public enum Event {
     CHECKPOINT,
     /** Transactions written again so that old journal segments can be deleted. */
     RECORD_RELOCATED,
+    /** A replica sealed an interval for the archive that the preferred replica has not archived in time. */
+    ARCHIVE_TAKEOVER,
+    /** The history limit discarded outcomes of a range that this replica does not know to be archived. */
+    UNSEALED_OUTCOMES_DISCARDED,
     RANGE_DROPPED
 }

@@ -39,7 +39,15 @@ public sealed interface Message permits Message.ForTokens, Message.ForRange, Mes
 
     /** Goes to the event loop that owns the range. */
     sealed interface ForRange extends Message
-            permits Barrier, BarrierResult, CatchUpRequest, Eviction, Progress, RepairRequest, RestartNotice, Scrub {
+            permits Archived,
+                    Barrier,
+                    BarrierResult,
+                    CatchUpRequest,
+                    Eviction,
+                    Progress,
+                    RepairRequest,
+                    RestartNotice,
+                    Scrub {
         int range();
     }
 

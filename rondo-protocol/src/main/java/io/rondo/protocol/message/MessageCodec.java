@@ -63,7 +63,8 @@ public final class MessageCodec {
             new Type(Eviction.class, Eviction::readFrom),
             new Type(DelegatedRead.class, DelegatedRead::readFrom),
             new Type(RepairRefusal.class, RepairRefusal::readFrom),
-            new Type(DiskReport.class, DiskReport::readFrom));
+            new Type(DiskReport.class, DiskReport::readFrom),
+            new Type(Archived.class, Archived::readFrom));
 
     private static final ClassValue<Integer> TYPE_INDEXES = new ClassValue<>() {
         @Override

@@ -79,6 +79,12 @@ public final class Ring {
         return Math.max(placementEpochs[range], gapEpoch);
     }
 
+    /** The epoch that has started the archive, or {@link ArchiveConfig#NO_EPOCH}. */
+    public int getArchiveEpoch() {
+        ArchiveConfig archive = topology.archive();
+        return archive == null ? ArchiveConfig.NO_EPOCH : archive.epoch();
+    }
+
     public ClockGaps getClockGaps() {
         return topology.clockGaps();
     }

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param epoch starts at 1. The replicas of a range in placement epoch 1 start with no rows and need no copy.
  * @param placements indexed by range
  * @param losses oldest first
+ * @param archive null unless an archive is started
  */
 public record Topology(
         int epoch,
@@ -18,7 +19,17 @@ public record Topology(
         List<Placement> placements,
         List<Loss> losses,
         ClockGaps clockGaps,
-        FeatureLevel featureLevel) {
+        FeatureLevel featureLevel,
+        @Nullable ArchiveConfig archive) {
+    public Topology(
+            int epoch,
+            Ranges ranges,
+            List<Placement> placements,
+            List<Loss> losses,
+            ClockGaps clockGaps,
+            FeatureLevel featureLevel) {
+        this(epoch, ranges, placements, losses, clockGaps, featureLevel, null);
+    }
 
     public Topology(int epoch, Ranges ranges, List<Placement> placements) {
         this(epoch, ranges, placements, List.of());
@@ -29,7 +40,12 @@ public record Topology(
     }
 
     public Topology withFeatureLevel(FeatureLevel level) {
-        return new Topology(epoch, ranges, placements, losses, clockGaps, level);
+        return new Topology(epoch, ranges, placements, losses, clockGaps, level, archive);
+    }
+
+    /** The next epoch, which differs only in its archive. */
+    public Topology createSuccessor(@Nullable ArchiveConfig newArchive) {
+        return new Topology(epoch + 1, ranges, placements, losses, clockGaps, featureLevel, newArchive);
     }
 
     /** The newest loss that forced {@code range}, or null. */

@@ -23,6 +23,12 @@ final class AppliedLog {
         void onEvicted(long token, long micros);
     }
 
+    /** Receives a transaction's token, its commit timestamp, and the journal position of its outcome. */
+    @FunctionalInterface
+    interface OutcomeVisitor {
+        void visitOutcome(long token, long micros, long position);
+    }
+
     private static final int TOKEN = 0;
     private static final int PROPOSED_MICROS = 1;
     private static final int ORIGIN = 2;
@@ -83,6 +89,12 @@ final class AppliedLog {
 
     Stream<AppliedTxn> stream() {
         return IntStream.range(0, size()).mapToObj(index -> readRecord(index * FIELD_COUNT));
+    }
+
+    void forEachOutcome(OutcomeVisitor visitor) {
+        for (int offset = 0; offset < endOffset; offset += FIELD_COUNT) {
+            visitor.visitOutcome(fields[offset + TOKEN], fields[offset + COMMIT_MICROS], fields[offset + POSITION]);
+        }
     }
 
     void forEachToken(LongConsumer action) {

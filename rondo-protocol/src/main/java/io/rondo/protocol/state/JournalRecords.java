@@ -71,6 +71,9 @@ final class JournalRecords {
     /** The ID of an attachment, and a {@code TRANSACTION} record without the definition or outcome that it holds. */
     private static final int ATTACHED_TRANSACTION = 22;
 
+    /** The intervals of a range's {@link UnsealedOutcomes}. */
+    private static final int UNSEALED = 23;
+
     /** A smaller value than this fraction of a catch-up chunk stays in its record. */
     private static final int ATTACHMENTS_PER_CHUNK = 4;
 
@@ -259,6 +262,10 @@ final class JournalRecords {
         dropRange(append(buffer -> buffer.writeByte(DROP).writeInt(range.index)), range);
     }
 
+    void appendUnsealed(int range) {
+        append(buffer -> indexes.unsealed.writeRecord(range, buffer.writeByte(UNSEALED)));
+    }
+
     void appendScrubCursor() {
         ScrubCursor cursor = indexes.scrubCursor;
         append(buffer ->
@@ -292,6 +299,7 @@ final class JournalRecords {
                     definitionsByPosition.clear();
                 }
                 case RANGE -> replayRange(buffer);
+                case UNSEALED -> indexes.unsealed.replayRecord(buffer, indexes.rangesByIndex);
                 case EVICTION -> replayEviction(buffer.readList(TxnCodec::readRef));
                 case ROWS -> replayRows(position, buffer.readList(RowCodec::readWrite));
                 case INGESTION -> rowStore.requireVersion(buffer.readLong());

@@ -43,6 +43,7 @@ final class ReplicaIndexes {
     final Map<TxnId, TxnState> txns = new HashMap<>();
     final TokenTable tokens = new TokenTable();
     final RecoveryBounds recoveryBounds = new RecoveryBounds();
+    final UnsealedIndex unsealed = new UnsealedIndex();
     ScrubCursor scrubCursor = ScrubCursor.createAtStart(0);
 
     /** By node ID, the highest incarnation of a notice in any range. Most votes then need no visit to the notices. */
@@ -268,6 +269,7 @@ final class ReplicaIndexes {
         }
         range.setWatermark(Bound.max(range.getWatermark(), watermark));
         range.fenceMicros = Math.max(range.fenceMicros, watermark.getHighestMicros());
+        unsealed.addEvicted(range);
         History history = range.history;
         if (history.getFloorMicros() < watermark.getHighestMicros()) {
             range.findApplied(txn -> txn.micros() >= history.getFloorMicros()

@@ -62,6 +62,7 @@ public final class ReplicaState {
     private final JournalRecords records;
     private final CopyWriter copyWriter;
     private final CheckpointWriter checkpointWriter;
+    private final ArchiveBacklog archiveBacklog;
 
     public ReplicaState(
             Identity self,
@@ -86,6 +87,7 @@ public final class ReplicaState {
         this.records = new JournalRecords(settings, journal, rowStore, observer, indexes);
         this.copyWriter = new CopyWriter(this, indexes, records, journal, rowStore);
         this.checkpointWriter = new CheckpointWriter(indexes, records, observer);
+        this.archiveBacklog = new ArchiveBacklog(ring, observer, indexes, records);
     }
 
     public void replayJournal() {
@@ -99,6 +101,10 @@ public final class ReplicaState {
 
     public CheckpointWriter getCheckpointWriter() {
         return checkpointWriter;
+    }
+
+    public ArchiveBacklog getArchiveBacklog() {
+        return archiveBacklog;
     }
 
     public CachePrefetcher createPrefetcher() {
@@ -324,7 +330,7 @@ public final class ReplicaState {
         readParts(positions, settings.chunkBytes(), callback);
     }
 
-    private void readParts(long[] positions, int byteLimit, Consumer<List<TokenOutcome>> callback) {
+    public void readParts(long[] positions, int byteLimit, Consumer<List<TokenOutcome>> callback) {
         if (positions.length == 0) {
             callback.accept(List.of());
             return;
@@ -489,6 +495,7 @@ public final class ReplicaState {
     }
 
     public void dropRange(RangeState range) {
+        archiveBacklog.closeInterval(range);
         records.appendDrop(range);
     }
 
@@ -497,6 +504,7 @@ public final class ReplicaState {
      * evicts every transaction. It takes one journal record, so that a crash cannot leave half of it.
      */
     public void acceptLoss(RangeState range, int lossEpoch) {
+        archiveBacklog.closeInterval(range);
         long micros = 1
                 + Math.max(
                         Math.max(range.highestMicros, range.appliedBoundMicros),
@@ -552,6 +560,9 @@ public final class ReplicaState {
             List<TokenEntry> decided = isCurrent
                     ? List.of()
                     : findUnapplied(range, entry -> entry.isEvictable(watermark.getMicros(entry.token.token)));
+            if (!isCurrent) {
+                archiveBacklog.skipOutcomes(range, watermark.getHighestMicros());
+            }
             indexes.evictBelow(range, watermark);
             range.lastEvictionMicros = scheduler.getNowMicros();
             records.appendRange(range);

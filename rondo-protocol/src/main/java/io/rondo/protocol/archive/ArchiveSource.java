@@ -1,0 +1,187 @@
+package io.rondo.protocol.archive;
+
+import io.rondo.protocol.Settings;
+import io.rondo.protocol.host.Event;
+import io.rondo.protocol.host.Observer;
+import io.rondo.protocol.message.Archived;
+import io.rondo.protocol.ring.NodeSet;
+import io.rondo.protocol.ring.Ring;
+import io.rondo.protocol.ring.Shards;
+import io.rondo.protocol.runtime.FailureDetector;
+import io.rondo.protocol.runtime.Identity;
+import io.rondo.protocol.runtime.Outbox;
+import io.rondo.protocol.runtime.Scheduler;
+import io.rondo.protocol.state.ArchiveBacklog;
+import io.rondo.protocol.state.OutcomePositions;
+import io.rondo.protocol.state.RangeState;
+import io.rondo.protocol.state.ReplicaState;
+import io.rondo.protocol.txn.LogInterval;
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives the host what it writes to the archive. The outcomes below a range's watermark are final and equal on all replicas, so any
+ * replica may archive any interval, and duplicates do no harm. To avoid them, one replica of each range is <em>preferred</em>, and the others wait.
+ *
+ * <p>About once in a barrier interval, the host calls {@link #readBatch}, stores the result durably, and calls {@link #markSealed}. Once the
+ * archive's store has it, the host calls {@link #announceArchived}. Each call names the epoch of its archive, and does nothing if that has been stopped.
+ */
+public final class ArchiveSource {
+    /** Another replica takes over an interval that has been final for this many barrier intervals, or up to twice as many. */
+    private static final int TAKEOVER_IN_BARRIER_INTERVALS = 4;
+
+    /** Bounds the time for which one call occupies the event loop. */
+    private static final int TARGET_OUTCOMES_PER_BATCH = 4096;
+
+    private final Identity self;
+    private final Settings settings;
+    private final Ring ring;
+    private final Scheduler scheduler;
+    private final FailureDetector failureDetector;
+    private final Outbox outbox;
+    private final Observer observer;
+    private final ReplicaState state;
+    private final ArchiveBacklog backlog;
+
+    /** By range, the end of the final intervals at the start of the current takeover period. */
+    private Int2LongMap recentEndsMicros = new Int2LongOpenHashMap();
+    /** The same for the previous period. What is still unsealed below that is overdue. */
+    private Int2LongMap overdueEndsMicros = new Int2LongOpenHashMap();
+
+    private long periodEndMicros;
+
+    public ArchiveSource(
+            Identity self,
+            Settings settings,
+            Ring ring,
+            Scheduler scheduler,
+            FailureDetector failureDetector,
+            Outbox outbox,
+            Observer observer,
+            ReplicaState state) {
+        this.self = self;
+        this.settings = settings;
+        this.ring = ring;
+        this.scheduler = scheduler;
+        this.failureDetector = failureDetector;
+        this.outbox = outbox;
+        this.observer = observer;
+        this.state = state;
+        this.backlog = state.getArchiveBacklog();
+    }
+
+    /** Reads the intervals that this replica should seal now, up to about {@code byteLimit}. */
+    public void readBatch(int archiveEpoch, int byteLimit, Consumer<LogBatch> callback) {
+        if (archiveEpoch != ring.getArchiveEpoch()) {
+            callback.accept(LogBatch.EMPTY);
+            return;
+        }
+        startPeriodIfDue();
+        List<OutcomePositions> selections = new ArrayList<>();
+        LongArrayList positions = new LongArrayList();
+        int[] ranges = backlog.listRanges();
+        for (int index = 0; index < ranges.length && positions.size() < TARGET_OUTCOMES_PER_BATCH; index++) {
+            for (LogInterval interval : listDueIntervals(ranges[index])) {
+                selections.add(backlog.selectPositions(interval));
+                positions.addAll(selections.getLast().positions());
+            }
+        }
+        positions.unstableSort(null);
+        state.readParts(positions.toLongArray(), byteLimit, outcomes -> {
+            boolean isPartial = outcomes.size() < positions.size();
+            long unreadPosition = isPartial ? positions.getLong(outcomes.size()) : ReplicaState.NO_POSITION;
+            List<LogInterval> intervals = selections.stream()
+                    .map(selection -> selection.selectPrefix(unreadPosition))
+                    .filter(interval -> !interval.isEmpty())
+                    .toList();
+            if (isPartial && intervals.isEmpty()) {
+                readBatch(archiveEpoch, Math.clamp(2L * byteLimit, 1, Integer.MAX_VALUE), callback);
+            } else {
+                callback.accept(
+                        new LogBatch(intervals, outcomes, isPartial || positions.size() >= TARGET_OUTCOMES_PER_BATCH));
+            }
+        });
+    }
+
+    /** Releases the journal records of {@code intervals}, which the host has stored durably. */
+    public void markSealed(int archiveEpoch, List<LogInterval> intervals) {
+        if (archiveEpoch == ring.getArchiveEpoch()) {
+            intervals.forEach(backlog::removeInterval);
+        }
+    }
+
+    /** Tells the other replicas that the archive's store has {@code intervals}. */
+    public void announceArchived(int archiveEpoch, List<LogInterval> intervals) {
+        if (archiveEpoch != ring.getArchiveEpoch()) {
+            return;
+        }
+        for (LogInterval interval : intervals) {
+            Shards shards = ring.getBarrierShards(interval.range());
+            int receiverMask = failureDetector.getLiveMask(shards) & ~shards.getBit(self.getNodeId());
+            outbox.sendToVoters(shards, receiverMask, new Archived(archiveEpoch, interval));
+        }
+    }
+
+    public void onArchived(Archived message) {
+        markSealed(message.epoch(), List.of(message.interval()));
+    }
+
+    /** Null unless this replica of {@code rangeIndex} is current and preferred. */
+    public @Nullable BaseScan startBaseScan(int rangeIndex) {
+        RangeState range = state.findRange(rangeIndex);
+        return range != null && range.isCurrent() && findPreferredReplica(rangeIndex) == self.getNodeId()
+                ? new BaseScan(ring, state, range, settings.chunkBytes())
+                : null;
+    }
+
+    private void startPeriodIfDue() {
+        long nowMicros = scheduler.getNowMicros();
+        if (nowMicros < periodEndMicros) {
+            return;
+        }
+        periodEndMicros = nowMicros + TAKEOVER_IN_BARRIER_INTERVALS * settings.barrierIntervalMicros();
+        overdueEndsMicros = recentEndsMicros;
+        recentEndsMicros = new Int2LongOpenHashMap();
+        for (int range : backlog.listRanges()) {
+            for (LogInterval interval : backlog.listFinalIntervals(range)) {
+                recentEndsMicros.mergeLong(range, interval.toMicros(), Math::max);
+                failureDetector.probeNode(findPreferredReplica(range));
+            }
+        }
+    }
+
+    /** A node that has dropped the range gets no {@link Archived} for it, and may be about to leave the cluster. */
+    private List<LogInterval> listDueIntervals(int range) {
+        List<LogInterval> intervals = backlog.listFinalIntervals(range);
+        if (intervals.isEmpty() || state.findRange(range) == null || findPreferredReplica(range) == self.getNodeId()) {
+            return intervals;
+        }
+        List<LogInterval> overdue = intervals.stream()
+                .filter(interval -> interval.fromMicros() < overdueEndsMicros.get(range))
+                .toList();
+        if (!overdue.isEmpty()) {
+            observer.countEvent(Event.ARCHIVE_TAKEOVER);
+        }
+        return overdue;
+    }
+
+    /** The first voter that is not suspected, in an order that depends on the range. This node if there is none. */
+    private int findPreferredReplica(int range) {
+        NodeSet voters = ring.getShards(range).voters();
+        // The index itself would give all ranges of a loop to one node if there are as many loops as voters.
+        int firstIndex = Math.floorMod(HashCommon.mix(range), voters.size());
+        for (int offset = 0; offset < voters.size(); offset++) {
+            int nodeId = voters.get((firstIndex + offset) % voters.size());
+            if (!failureDetector.isSuspected(nodeId)) {
+                return nodeId;
+            }
+        }
+        return self.getNodeId();
+    }
+}

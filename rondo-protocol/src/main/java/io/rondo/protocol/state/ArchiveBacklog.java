@@ -1,0 +1,146 @@
+package io.rondo.protocol.state;
+
+import io.rondo.protocol.host.Event;
+import io.rondo.protocol.host.Observer;
+import io.rondo.protocol.ring.ArchiveConfig;
+import io.rondo.protocol.ring.Ring;
+import io.rondo.protocol.txn.LogInterval;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * The journaled transitions of the {@link UnsealedOutcomes}. Each range that the engine holds has an open interval, which grows with its
+ * watermark. That interval is closed at the replica's completeness before the replica can miss an outcome.
+ */
+public final class ArchiveBacklog {
+    private final Ring ring;
+    private final Observer observer;
+    private final ReplicaIndexes indexes;
+    private final UnsealedIndex unsealed;
+    private final JournalRecords records;
+
+    ArchiveBacklog(Ring ring, Observer observer, ReplicaIndexes indexes, JournalRecords records) {
+        this.ring = ring;
+        this.observer = observer;
+        this.indexes = indexes;
+        this.unsealed = indexes.unsealed;
+        this.records = records;
+        unsealed.archiveEpoch = ring.getArchiveEpoch();
+    }
+
+    /** Follows the start or the stop of an archive, and opens an interval for each range that has none. */
+    public void reconcileWithTopology() {
+        if (unsealed.archiveEpoch != ring.getArchiveEpoch()) {
+            unsealed.archiveEpoch = ring.getArchiveEpoch();
+            unsealed.outcomesByRange.clear();
+        }
+        if (unsealed.archiveEpoch == ArchiveConfig.NO_EPOCH) {
+            return;
+        }
+        unsealed.outcomesByRange.values().removeIf(outcomes -> !outcomes.hasRecord());
+        for (RangeState range : indexes.heldRanges) {
+            UnsealedOutcomes outcomes = unsealed.getOrCreateOutcomes(range.index);
+            if (!outcomes.isOpen()) {
+                LogInterval open = new LogInterval(
+                        range.index,
+                        ring.getLossEpoch(range.index),
+                        range.getWatermark().getHighestMicros(),
+                        UnsealedOutcomes.OPEN_END);
+                saveIntervals(range.index, Stream.concat(outcomes.getIntervals().stream(), Stream.of(open)));
+            }
+        }
+    }
+
+    /** The ranges that may have unsealed outcomes, dropped ones included. */
+    public int[] listRanges() {
+        return unsealed.outcomesByRange.keySet().toIntArray();
+    }
+
+    /** {@code interval} comes from {@link #listFinalIntervals}. */
+    public OutcomePositions selectPositions(LogInterval interval) {
+        return unsealed.getOrCreateOutcomes(interval.range()).selectPositions(interval);
+    }
+
+    /** The unsealed intervals of the range {@code rangeIndex} whose outcomes are final. */
+    public List<LogInterval> listFinalIntervals(int rangeIndex) {
+        RangeState range = indexes.rangesByIndex[rangeIndex];
+        long watermarkMicros = range == null ? 0 : range.getWatermark().getLowestMicros();
+        List<LogInterval> intervals = new ArrayList<>(0);
+        for (LogInterval interval : getIntervals(rangeIndex)) {
+            LogInterval finalPart =
+                    interval.toMicros() == UnsealedOutcomes.OPEN_END ? interval.withEnd(watermarkMicros) : interval;
+            if (!finalPart.isEmpty()) {
+                intervals.add(finalPart);
+            }
+        }
+        return intervals;
+    }
+
+    /** Releases the outcomes of {@code sealed}, which the archive or this node's spool has. */
+    public void removeInterval(LogInterval sealed) {
+        RangeState range = indexes.rangesByIndex[sealed.range()];
+        long watermarkMicros = range == null ? 0 : range.getWatermark().getLowestMicros();
+        saveIntervals(sealed.range(), getIntervals(sealed.range()).stream().flatMap(interval -> {
+            LogInterval before = interval.selectBelow(sealed.fromMicros());
+            boolean wouldCloseEarly = interval.toMicros() == UnsealedOutcomes.OPEN_END
+                    && !before.isEmpty()
+                    && before.toMicros() > watermarkMicros;
+            return wouldCloseEarly || !interval.hasSameLog(sealed)
+                    ? Stream.of(interval)
+                    : Stream.of(before, interval.selectFrom(sealed.toMicros()));
+        }));
+    }
+
+    /** Journals every range's intervals again, without the outcomes whose records are below {@code limitPosition}. */
+    public void saveCheckpoint(long limitPosition) {
+        unsealed.outcomesByRange.forEach((range, outcomes) -> {
+            if (outcomes.getOldestPosition() < limitPosition) {
+                observer.countEvent(Event.UNSEALED_OUTCOMES_DISCARDED);
+                long boundMicros = outcomes.findBoundOfRecordsBelow(limitPosition);
+                saveIntervals(range, outcomes.getIntervals().stream().map(each -> each.selectFrom(boundMicros)));
+            } else if (!outcomes.getIntervals().isEmpty()) {
+                records.appendUnsealed(range);
+            }
+        });
+    }
+
+    /** The first journal record that the archive needs. */
+    public long getOldestPosition() {
+        long position = ReplicaState.NO_POSITION;
+        for (UnsealedOutcomes outcomes : unsealed.outcomesByRange.values()) {
+            position = Math.min(position, outcomes.getOldestPosition());
+        }
+        return position;
+    }
+
+    /** Precedes the drop of {@code range}, and its recovery with data loss. */
+    void closeInterval(RangeState range) {
+        skipOutcomes(range, UnsealedOutcomes.OPEN_END);
+    }
+
+    /** Notes that {@code range} may never journal the outcomes from its completeness up to {@code endMicros}. */
+    void skipOutcomes(RangeState range, long endMicros) {
+        long completeMicros = Math.min(range.getComplete().getLowestMicros(), endMicros);
+        saveIntervals(
+                range.index,
+                getIntervals(range.index).stream()
+                        .flatMap(interval -> interval.toMicros() == UnsealedOutcomes.OPEN_END
+                                ? Stream.of(interval.withEnd(completeMicros), interval.selectFrom(endMicros))
+                                : Stream.of(interval)));
+    }
+
+    private List<LogInterval> getIntervals(int range) {
+        UnsealedOutcomes outcomes = unsealed.outcomesByRange.get(range);
+        return outcomes == null ? List.of() : outcomes.getIntervals();
+    }
+
+    private void saveIntervals(int range, Stream<LogInterval> candidates) {
+        List<LogInterval> intervals =
+                candidates.filter(interval -> !interval.isEmpty()).toList();
+        if (!intervals.equals(getIntervals(range))) {
+            unsealed.getOrCreateOutcomes(range).setIntervals(intervals, indexes.rangesByIndex[range]);
+            records.appendUnsealed(range);
+        }
+    }
+}
