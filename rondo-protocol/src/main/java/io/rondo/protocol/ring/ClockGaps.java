@@ -7,7 +7,10 @@ import java.util.stream.Stream;
 
 /**
  * The intervals that cluster time has skipped by {@code admin step-clock}, oldest first. Cluster time is the <em>continuous</em> time,
- * on which the nodes agree, plus their lengths. A gap counts only toward the TTL of the cells that precede the outage for which it stands.
+ * on which the nodes agree, plus their lengths. A gap does not count toward a TTL, except as {@link Gap#outageMicros} says.
+ *
+ * <p>A write time after the end of a gap does not show whether the writer knew the gap. So each gap follows an
+ * <em>announcement</em>, which every replica knows first, and {@link #computeStoredTtlSeconds} compensates in between.
  */
 public record ClockGaps(List<Gap> gaps) {
     public static final ClockGaps NONE = new ClockGaps(List.of());
@@ -16,9 +19,36 @@ public record ClockGaps(List<Gap> gaps) {
      * All times are cluster times.
      *
      * @param epoch that of the topology which has added the gap
-     * @param outageMicros a cell that was written after this time loses nothing of its TTL
+     * @param outageMicros the gap counts for the cells that were written by this time, which only a gap of release 0.6.0 has.
+     *     An announcement has no length, and holds here the earliest end of the gap that will follow.
      */
-    public record Gap(int epoch, long outageMicros, long startMicros, long endMicros) {}
+    public record Gap(int epoch, long outageMicros, long startMicros, long endMicros) {
+        public static Gap createAnnouncement(int epoch, long nowMicros, long lengthMicros) {
+            return new Gap(epoch, nowMicros + lengthMicros, nowMicros, nowMicros);
+        }
+    }
+
+    /** The length of the gap that is announced and not yet added, or 0. */
+    public long getAnnouncedLengthMicros() {
+        return !gaps.isEmpty() && gaps.getLast().startMicros() == gaps.getLast().endMicros()
+                ? gaps.getLast().outageMicros() - gaps.getLast().startMicros()
+                : 0;
+    }
+
+    /** Requires an announcement, and that no transaction of an earlier epoch can get a timestamp after {@code nowMicros}. */
+    public Gap createAnnouncedGap(int epoch, long nowMicros) {
+        return new Gap(epoch, Long.MIN_VALUE, nowMicros, nowMicros + getAnnouncedLengthMicros());
+    }
+
+    /** The TTL to store for a write at {@code timestampMicros}. It includes an announced gap that may end before that time. */
+    public int computeStoredTtlSeconds(int ttlSeconds, long timestampMicros) {
+        long lengthMicros = ttlSeconds == 0 ? 0 : getAnnouncedLengthMicros();
+        return lengthMicros > 0
+                        && Timestamp.toClusterMicros(timestampMicros)
+                                >= gaps.getLast().outageMicros()
+                ? Math.clamp(ttlSeconds + Math.ceilDiv(lengthMicros, 1_000_000), 1, Integer.MAX_VALUE)
+                : ttlSeconds;
+    }
 
     /** The epoch of the last gap, or 0. */
     public int findLastEpoch() {
