@@ -54,10 +54,10 @@ public final class LowPriorityScheduler {
         }
     }
 
-    LowPriorityScheduler(String threadNamePrefix, int threadCount, CpuThrottle throttle, LongSupplier nanoClock) {
+    LowPriorityScheduler(Executor threads, CpuThrottle throttle, LongSupplier nanoClock) {
         this.nanoClock = nanoClock;
         this.throttle = throttle;
-        threads = LowPriorityThread.createPool(threadNamePrefix, threadCount, throttle, false);
+        this.threads = threads;
     }
 
     /** The jobs that are queued or running. */
@@ -80,15 +80,12 @@ public final class LowPriorityScheduler {
 
     /** The pool runs this once for each time that a job is enqueued. */
     private void runNextJob() {
-        LowPriorityThread thread = (LowPriorityThread) Thread.currentThread();
-        thread.startSlice();
-        long startCpuNanos = thread.getChargedCpuNanos();
+        long startCpuNanos = LowPriorityThread.startTask();
         Job job = dequeueJob();
         try {
             job.takeSteps().forEach(Runnable::run);
         } finally {
-            thread.finishSlice();
-            job.finishTurn(thread.getChargedCpuNanos() - startCpuNanos);
+            job.finishTurn(LowPriorityThread.finishTask() - startCpuNanos);
         }
     }
 

@@ -9,6 +9,11 @@ public final class LowPriorityService {
     /** Drivers must be able to connect at peak load. */
     private static final int MAX_METADATA_BACKOFF = 2;
 
+    /** See {@link LowPriorityThread#createPool}. */
+    private interface PoolFactory {
+        Executor createPool(String namePrefix, int threadCount, CpuThrottle throttle, boolean hasBoundedPause);
+    }
+
     private final CpuThrottle dataThrottle;
     private final CpuThrottle metadataThrottle;
     private final LowPriorityScheduler dataScheduler;
@@ -19,14 +24,28 @@ public final class LowPriorityService {
 
     /** @param stallClock the total nanoseconds of the long iterations of all event loops */
     public LowPriorityService(int loopCount, LongSupplier nanoClock, LongSupplier stallClock) {
+        this(loopCount, nanoClock, stallClock, LowPriorityThread::createPool);
+    }
+
+    private LowPriorityService(int loopCount, LongSupplier nanoClock, LongSupplier stallClock, PoolFactory pools) {
         dataThrottle = new CpuThrottle(loopCount, nanoClock, stallClock, MAX_DATA_BACKOFF);
 
         metadataThrottle = new CpuThrottle(loopCount, nanoClock, stallClock, MAX_METADATA_BACKOFF);
-        dataScheduler = new LowPriorityScheduler("expensive-data-", loopCount, dataThrottle, nanoClock);
-        metadataScheduler = new LowPriorityScheduler("expensive-metadata-", loopCount, metadataThrottle, nanoClock);
-        computationScheduler = new LowPriorityScheduler("expensive-computation-", loopCount, dataThrottle, nanoClock);
-        readerThreads = LowPriorityThread.createPool("expensive-read-", loopCount, dataThrottle, true);
-        hashThread = LowPriorityThread.createPool("login-", 1, metadataThrottle, true);
+        dataScheduler = new LowPriorityScheduler(
+                pools.createPool("expensive-data-", loopCount, dataThrottle, false), dataThrottle, nanoClock);
+        metadataScheduler = new LowPriorityScheduler(
+                pools.createPool("expensive-metadata-", loopCount, metadataThrottle, false),
+                metadataThrottle,
+                nanoClock);
+        computationScheduler = new LowPriorityScheduler(
+                pools.createPool("expensive-computation-", loopCount, dataThrottle, false), dataThrottle, nanoClock);
+        readerThreads = pools.createPool("expensive-read-", loopCount, dataThrottle, true);
+        hashThread = pools.createPool("login-", 1, metadataThrottle, true);
+    }
+
+    /** A service without threads of its own. It orders and refuses jobs as usual, but never pauses {@code executor}. */
+    public static LowPriorityService createOnExecutor(Executor executor, LongSupplier nanoClock) {
+        return new LowPriorityService(1, nanoClock, () -> 0, (_, _, _, _) -> executor);
     }
 
     /** For reads and writes of rows. */
@@ -62,10 +81,9 @@ public final class LowPriorityService {
 
     private static void executeInSlices(Executor threads, Runnable task) {
         threads.execute(() -> {
-            LowPriorityThread thread = (LowPriorityThread) Thread.currentThread();
-            thread.startSlice();
+            LowPriorityThread.startTask();
             task.run();
-            thread.finishSlice();
+            LowPriorityThread.finishTask();
         });
     }
 }

@@ -68,14 +68,32 @@ public final class LowPriorityThread extends FastThreadLocalThread {
         return Thread.currentThread() instanceof LowPriorityThread thread && thread.throttle.isLimiting();
     }
 
+    /** Starts the first slice of a task, and returns the CPU time of this thread. On other threads it only returns 0. */
+    static long startTask() {
+        if (!(Thread.currentThread() instanceof LowPriorityThread thread)) {
+            return 0;
+        }
+        thread.startSlice();
+        return thread.chargedCpuNanos;
+    }
+
+    /** The same for the end of the last slice. */
+    static long finishTask() {
+        if (!(Thread.currentThread() instanceof LowPriorityThread thread)) {
+            return 0;
+        }
+        thread.finishSlice();
+        return thread.chargedCpuNanos;
+    }
+
     /** Blocks while the throttle pauses. */
-    void startSlice() {
+    private void startSlice() {
         LockSupport.parkNanos(ownPauseNanos);
         throttle.awaitEndOfPause(hasBoundedPause ? MAX_TASK_PAUSE_NANOS - ownPauseNanos : Long.MAX_VALUE);
         sliceStartNanos = System.nanoTime();
     }
 
-    void finishSlice() {
+    private void finishSlice() {
         long cpuNanos = threads.getCurrentThreadCpuTime();
         if (hasBoundedPause) {
             ownPauseNanos = Math.min(throttle.addTaskCost(cpuNanos - chargedCpuNanos), MAX_TASK_PAUSE_NANOS);
@@ -83,10 +101,5 @@ public final class LowPriorityThread extends FastThreadLocalThread {
             throttle.addCost(cpuNanos - chargedCpuNanos);
         }
         chargedCpuNanos = cpuNanos;
-    }
-
-    /** The CPU time of all finished slices. */
-    long getChargedCpuNanos() {
-        return chargedCpuNanos;
     }
 }

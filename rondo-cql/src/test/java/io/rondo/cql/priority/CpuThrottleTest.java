@@ -33,7 +33,8 @@ class CpuThrottleTest {
     @Test
     void readPausesTheJobsOnlyWhileOneAwaitsTheDatabase() {
         CpuThrottle throttle = createThrottle(1, 400);
-        LowPriorityScheduler.Job job = new LowPriorityScheduler("test-", 1, throttle, () -> nowNanos)
+        LowPriorityScheduler.Job job = new LowPriorityScheduler(
+                        LowPriorityThread.createPool("test-", 1, throttle, false), throttle, () -> nowNanos)
                 .tryCreateJob(new LowPriorityScheduler.Flow(), Duration.ZERO);
 
         job.expectCost(0);
