@@ -145,21 +145,6 @@ class TtlStartTest {
         KnownBug.expectFailure("U8", () -> assertThat(cluster.nodes).allMatch(TtlStartTest::canStartTtl));
     }
 
-    @Test
-    void clusterThatLostEveryClockFileIgnoresFastWallClocks() {
-        for (FakeNode node : cluster.nodes) {
-            node.kill();
-            node.files.remove("clock");
-            node.skewMicros = HOUR;
-        }
-
-        cluster.nodes.forEach(FakeNode::start);
-        cluster.events.runFor(30 * SECOND);
-
-        assertThat(cluster.nodes).allMatch(FakeNode::isReady);
-        KnownBug.expectFailure(
-                "W42", () -> assertThat(getLagMicros(cluster.getNode(1))).isGreaterThan(-TOLERANCE_MICROS));
-    }
 
     private void rebootAllAfterOutage() {
         cluster.nodes.forEach(FakeNode::losePower);

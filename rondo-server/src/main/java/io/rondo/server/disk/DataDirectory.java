@@ -80,6 +80,9 @@ public final class DataDirectory implements FileStore, Closeable {
         if (!identity.runs().isEmpty() && !(Storage.exists(path) && DurableFiles.exists(path.resolve(MEMBERSHIP)))) {
             throw new InvalidDiskException(path + " belongs to a member, but lacks its storage or membership files");
         }
+        if (!stored.has(MEMBERSHIP) && identity.hostId() != null) {
+            checkClockFile();
+        }
         manifest = stored.has(MEMBERSHIP)
                 ? Json.MAPPER.treeToValue(stored.get(MEMBERSHIP), MembershipManifest.class)
                 : MembershipManifest.createUnmigrated(identity);
@@ -88,6 +91,15 @@ public final class DataDirectory implements FileStore, Closeable {
             migrateMembershipFiles();
         }
         return identity;
+    }
+
+    /** Without its saved time, a node could take cluster time from wrong wall clocks. The refusal changes no file. */
+    private void checkClockFile() throws IOException {
+        Path file = path.resolve(MEMBERSHIP).resolve("clock");
+        if (!DurableFiles.exists(file)) {
+            throw new IOException(file + " is missing in this data directory of a release before 0.6.0. Check the wall"
+                    + " clocks, run the node with its own release until the file exists, and then upgrade");
+        }
     }
 
     /** The next start repeats it after a crash. */
@@ -108,7 +120,7 @@ public final class DataDirectory implements FileStore, Closeable {
             }
         }
         if (requireNonNull(savedIdentity).hostId() != null) {
-            if (!names.containsAll(List.of("schema", "clock"))) {
+            if (!names.contains("schema")) {
                 deleteMarker();
             }
             if (!names.contains("roles")) {

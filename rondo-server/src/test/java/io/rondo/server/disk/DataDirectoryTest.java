@@ -215,22 +215,36 @@ class DataDirectoryTest {
         assertThat(DiskMarker.readProgress(path, HOST_ID).isPresent()).isEqualTo(hasSchema);
     }
 
-    @ParameterizedTest
-    @ValueSource(strings = {"clock", "roles"})
-    void detectsMissingFileOfAnOlderDirectory(String missingName) throws IOException {
+    @Test
+    void refusesOlderDirectoryWithoutAClockFileAndLeavesItsFormat() throws IOException {
         RecordFile.write(path.resolve("identity"), 3, new Identity(1, HOST_ID, List.of()));
         Path membership = Files.createDirectory(path.resolve("membership"));
-        for (String name : List.of("schema", "clock", "roles")) {
+        Files.write(membership.resolve("schema"), new byte[] {1});
+        byte[] identity = Files.readAllBytes(path.resolve("identity"));
+
+        assertThatThrownBy(() -> directory.loadIdentity(1))
+                .isNotInstanceOf(InvalidDiskException.class)
+                .hasMessageContaining("with its own release");
+
+        assertThat(path.resolve("identity")).hasBinaryContent(identity);
+        assertThat(membership.resolve("schema")).hasSize(1);
+    }
+
+    @Test
+    void detectsMissingRolesOfAnOlderDirectory() throws IOException {
+        RecordFile.write(path.resolve("identity"), 3, new Identity(1, HOST_ID, List.of()));
+        Path membership = Files.createDirectory(path.resolve("membership"));
+        for (String name : List.of("schema", "clock")) {
             Files.write(membership.resolve(name), new byte[] {1});
         }
-        Files.delete(membership.resolve(missingName));
+        
         DiskMarker.create(path, HOST_ID, new Progress(1, 2, 3));
 
         directory.loadIdentity(1);
         directory.loadIdentity(1);
 
-        assertThat(DiskMarker.readProgress(path, HOST_ID).isEmpty()).isEqualTo(missingName.equals("clock"));
-        assertThat(directory.mayHaveLostRoles()).isEqualTo(missingName.equals("roles"));
+        assertThat(DiskMarker.readProgress(path, HOST_ID)).isPresent();
+        assertThat(directory.mayHaveLostRoles()).isTrue();
         directory.markRolesCurrent();
         assertThat(directory.mayHaveLostRoles()).isFalse();
     }
