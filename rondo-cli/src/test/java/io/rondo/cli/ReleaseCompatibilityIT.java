@@ -75,7 +75,14 @@ class ReleaseCompatibilityIT {
                 "--tls-ca=cluster/tls/admin/ca.crt",
                 "--json",
                 "--file=" + name + ".cql");
-        assertThat(results).containsExactlyElementsOf(Files.readAllLines(directory.resolve(name + ".expected")));
+        assertThat(results).containsExactlyElementsOf(readExpectedResults(name));
+    }
+
+    /** Up to release 0.6.0, the result of a transaction with an IF had no column [applied]. */
+    private List<String> readExpectedResults(String name) throws IOException {
+        return Files.readAllLines(directory.resolve(name + ".expected")).stream()
+                .map(line -> line.replace("{\"payer.coins", "{\"[applied]\":true,\"payer.coins"))
+                .toList();
     }
 
     /** The data directories name their addresses, so concurrent runs of this test take turns. */

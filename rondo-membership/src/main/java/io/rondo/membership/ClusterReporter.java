@@ -7,6 +7,7 @@ import io.rondo.membership.state.ClusterState;
 import io.rondo.membership.state.Liveness;
 import io.rondo.membership.state.Move;
 import io.rondo.membership.state.Node;
+import io.rondo.membership.state.NodeDescriptor;
 import io.rondo.membership.state.NodeState;
 import io.rondo.membership.state.Plan;
 import io.rondo.protocol.ring.NodeSet;
@@ -91,6 +92,14 @@ final class ClusterReporter {
                     + state.replicationFactor());
         }
         problems.addAll(listSharedZones(state));
+        List<Integer> olderNodeIds = state.nodes().stream()
+                .filter(node -> node.descriptor().release() < NodeDescriptor.CURRENT_RELEASE)
+                .map(Node::id)
+                .toList();
+        if (!olderNodeIds.isEmpty()) {
+            problems.add("the upgrade is incomplete, so the feature level is 0.6.0: " + olderNodeIds.size()
+                    + " nodes have yet to start with release 0.7.0, among them node " + olderNodeIds.getFirst());
+        }
         if (!clock.isSettled() && !clock.hasLagBound()) {
             problems.add("cluster time is not settled after an outage, so writes with a TTL are refused;"
                     + " start a majority of every range, or see 'rondo admin step-clock'");

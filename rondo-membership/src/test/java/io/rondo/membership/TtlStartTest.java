@@ -145,7 +145,6 @@ class TtlStartTest {
         KnownBug.expectFailure("U8", () -> assertThat(cluster.nodes).allMatch(TtlStartTest::canStartTtl));
     }
 
-
     private void rebootAllAfterOutage() {
         cluster.nodes.forEach(FakeNode::losePower);
         cluster.events.runFor(OUTAGE_MICROS);

@@ -7,9 +7,12 @@ import io.rondo.membership.fake.Answer;
 import io.rondo.membership.fake.FakeCluster;
 import io.rondo.membership.fake.FakeNode;
 import io.rondo.membership.register.RegisterName;
+import io.rondo.membership.state.ClusterState;
+import io.rondo.membership.state.ClusterStateCodec;
 import io.rondo.protocol.api.Register;
 import io.rondo.protocol.ring.FeatureLevel;
 import java.util.Arrays;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class UpgradeTest {
@@ -28,8 +31,16 @@ class UpgradeTest {
         // Release 0.4.0 writes the state without its last list: a count and three releases. Nor has it the 16 bytes
         // after them.
         Register register = cluster.getNode(1).membership.getRegister(RegisterName.CLUSTER);
-        byte[] bytes = register.getCached().bytes();
-        register.compareAndSet(1, Arrays.copyOf(bytes, bytes.length - 20), new Answer<>());
+        ClusterState state = cluster.getNewestState();
+        byte[] bytes = ClusterStateCodec.encode(new ClusterState(
+                state.clusterId(),
+                state.replicationFactor(),
+                state.nextNodeId(),
+                state.nodes(),
+                List.of(),
+                state.topology().withFeatureLevel(FeatureLevel.PREVIOUS),
+                state.plan()));
+        register.compareAndSet(1, Arrays.copyOf(bytes, bytes.length - 4), new Answer<>());
         cluster.events.runFor(30 * SECOND);
         assertThat(cluster.getNewestState().getFeatureLevel().supportsRelease07())
                 .isFalse();
@@ -107,6 +118,8 @@ class UpgradeTest {
         last.start();
         mixed.initializeAndWait(FakeCluster.PARAMETERS);
         assertThat(mixed.getNewestState().getFeatureLevel()).isEqualTo(FeatureLevel.PREVIOUS);
+        assertThat(mixed.getNode(1).membership.createReport().problems())
+                .anyMatch(problem -> problem.contains("upgrade is incomplete"));
         long startMicros = last.membership.getClock().getClusterMicros();
 
         last.descriptor = last.descriptor.withRelease(FeatureLevel.RELEASE_0_7);

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * Equal for two requests if they have the same statement and values.
  *
  * @param legacyHash that of releases up to 0.5.0, which can be forged. It decides only if either side has no {@code digest}.
- * @param digest a cryptographic hash, or null while a node of those releases may execute the command
+ * @param digest a cryptographic hash, or null in their outcomes and journals
  */
 public record Fingerprint(long legacyHash, byte @Nullable [] digest) {
     public static final Fingerprint NONE = new Fingerprint(0, null);

@@ -13,7 +13,7 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * The {@link ReclaimCommand} of release 0.4.0, for one token and without a horizon. Only nodes of that release submit it.
+ * The {@link ReclaimCommand} of release 0.4.0, for one token and without a horizon. Only journals of that release hold it.
  *
  * @param keys outcomes and rows that the sender found expired, and rows of retired tables
  * @param retiredTableIds sorted; tables that have been dropped or truncated

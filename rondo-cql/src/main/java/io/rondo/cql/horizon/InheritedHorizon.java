@@ -16,7 +16,7 @@ import java.util.stream.Stream;
 public record InheritedHorizon(Horizon restored, long unrecordedMillis, List<InheritedLoss> losses) {
     public static final InheritedHorizon NONE = new InheritedHorizon(Horizon.EMPTY, -1);
 
-    /** That of a cluster in which a node of release 0.4.0 may still delete outcomes. */
+    /** That of a schema that release 0.4.0 has written last. */
     public static final InheritedHorizon UNBOUNDED = new InheritedHorizon(Horizon.EMPTY, Long.MAX_VALUE);
 
     public InheritedHorizon(Horizon restored, long unrecordedMillis) {

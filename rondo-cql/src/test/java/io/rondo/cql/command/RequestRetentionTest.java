@@ -1,7 +1,6 @@
 package io.rondo.cql.command;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
@@ -176,9 +175,6 @@ final class RequestRetentionTest {
         database.advanceSeconds(1);
 
         assertIsUnknown(id);
-        KnownBug.expectFailure(
-                "K5",
-                () -> assertThatCode(() -> session.runWithPayload(DEPOSIT, id)).doesNotThrowAnyException());
         session.runWithPayload(DEPOSIT, session.createRequestId());
         assertThat(getCoins()).isEqualTo("200");
     }

@@ -19,7 +19,7 @@ public final class Joiner {
     private static final long RETRY_INTERVAL_MICROS = 250_000;
     private static final long WARNING_INTERVAL_MICROS = 10_000_000;
 
-    /** A node of release 0.4.0 omits the releases from the states that it writes, and a delayed request can restore an old address. */
+    /** A delayed request can restore an old address. */
     private static final long CHECK_INTERVAL_MICROS = 5_000_000;
 
     private final Context context;
@@ -49,7 +49,7 @@ public final class Joiner {
         if (context.isReady()) {
             context.send(context.descriptor.address(), request);
         }
-        // Peers of release 0.4.0 ignore a gossiped address, so the node's own engines may be unreachable.
+        // Until gossip has carried its address, the node's own engines may be unreachable.
         List<Address> contacts = state == null
                 ? listOtherSeeds()
                 : Stream.concat(

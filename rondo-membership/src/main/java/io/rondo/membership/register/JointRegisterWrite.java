@@ -7,7 +7,7 @@ import io.rondo.protocol.row.Span;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** The compare-and-set of two registers, of which both or neither apply. Releases before 0.6.0 cannot decode it. */
+/** The compare-and-set of two registers, of which both or neither apply. */
 record JointRegisterWrite(RegisterWrite first, RegisterWrite second) implements Command {
     static final byte TAG = (byte) 0xF2;
 

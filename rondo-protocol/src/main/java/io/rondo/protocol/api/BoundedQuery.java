@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A {@link Database#read} whose spans share a limit, because each returns at least one row whatever its own limit. A further span
- * marks it, as for a {@link SizeQuery}. A replica of a release before 0.6.0 returns all pages.
+ * marks it, as for a {@link SizeQuery}.
  *
  * @param isStrict whether the result has no pages if they exceed {@code maxBytes}. Otherwise it ends with the page that does.
  * @param settlesExpiry whether a barrier first raises {@link ReadResult#committedMicros} to the current time. It needs one token, and excludes {@code isStrict}.

@@ -30,7 +30,7 @@ public interface Register {
 
     /**
      * Like {@link #compareAndSet}, and atomic with {@code other}, an update of another register of this node: both apply or neither.
-     * Both expected versions must come from the caches, of which the other advances first. Every node must run release 0.6.0.
+     * Both expected versions must come from the caches, of which the other advances first.
      */
     void compareAndSetBoth(long expectedVersion, byte[] bytes, Update other, Callback<Boolean> callback);
 }

@@ -10,7 +10,7 @@ import java.util.stream.Stream;
 
 /**
  * A {@link Database#read} of one token that asks only for the size of its rows. Its first span marks it: a key that no row has, with
- * limits, which no other read of a key has. A replica of a release before 0.6.0 answers with the rows themselves.
+ * limits, which no other read of a key has.
  */
 public final class SizeQuery {
     private SizeQuery() {}

@@ -16,7 +16,6 @@ public final class RowCodec {
 
     private static final int REVERSED_FLAG = 1;
 
-    /** Release 0.4.0 takes any flag for the first. */
     private static final int GROUP_FLAG = 2;
 
     private RowCodec() {}

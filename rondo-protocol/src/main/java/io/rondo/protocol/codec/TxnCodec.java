@@ -21,7 +21,7 @@ import java.util.TreeMap;
 
 /** Encodes the values of the {@code txn} package. */
 public final class TxnCodec {
-    // The flags of each token of a definition. Releases before 0.6.0 know only the first.
+    // The flags of each token of a definition.
     private static final int MEMBER_FLAG = 1;
     private static final int MIXED_REPLICA_SETS_FLAG = 2;
 

@@ -35,7 +35,7 @@ public record Refusal(TxnId id, Ballot ballot, long token, Reason reason) implem
     /** The replica has no memory for the range. Requires message version 5. */
     public record Full(long retryDelayMicros) implements Reason {}
 
-    /** These commands of the transaction read a row that all replicas have lost. Sent only once every node runs 0.6.0. */
+    /** These commands of the transaction read a row that all replicas have lost. */
     public record LostInput(List<Integer> commandIndexes) implements Reason {}
 
     @Override

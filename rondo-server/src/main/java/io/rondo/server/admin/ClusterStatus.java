@@ -13,7 +13,7 @@ import java.util.UUID;
  *
  * @param isStable whether every node is active and no move remains
  * @param remainingSeconds the estimated time until the moves end, or -1 if it is unknown
- * @param clusterMicros cluster time, or 0 from a node of release 0.4.0
+ * @param clusterMicros cluster time
  * @param clockLagMicros how far cluster time is behind calendar time
  */
 public record ClusterStatus(

@@ -48,6 +48,9 @@ public final class RestoreService {
     /** Installs the schema if none was ever written, since rows carry its table IDs. Then installs the roles, if any. */
     public AdminResult startRestore(BackupMetadata metadata) throws IOException {
 
+        if (!cluster.getFeatureLevel().supportsRelease07()) {
+            return AdminResult.refuse("a restore needs release 0.7.0 on every node");
+        }
         Schema restored = metadata.decodeSchema();
         if (readRegister(schema).version() != 0
                 || !writeRegister(schema, 0, CODEC.encode(restored.toRestored(restored.inheritedHorizon(), true)))) {

@@ -237,7 +237,7 @@ class DataDirectoryTest {
         for (String name : List.of("schema", "clock")) {
             Files.write(membership.resolve(name), new byte[] {1});
         }
-        
+
         DiskMarker.create(path, HOST_ID, new Progress(1, 2, 3));
 
         directory.loadIdentity(1);

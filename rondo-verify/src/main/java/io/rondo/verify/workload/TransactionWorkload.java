@@ -194,10 +194,14 @@ final class TransactionWorkload implements Workload {
                 statement,
                 rows -> {
                     Row row = rows.getFirst();
-                    Map<String, Long> observed =
-                            Map.of(source.getKey(), row.getLong(1), target.getKey(), row.getLong(2));
-                    observeVersions(Answer.isApplied(rows) ? written : observed);
-                    return Answer.createWrite(Answer.isApplied(rows), observed);
+                    Map<String, Long> observed = Map.of(
+                            source.getKey(), row.getLong("a.version"), target.getKey(), row.getLong("b.version"));
+                    // In a rolling upgrade, nodes of release 0.6.0 omit that column.
+                    boolean isApplied = row.getColumnDefinitions().contains("[applied]")
+                            ? Answer.isApplied(rows)
+                            : observed.equals(expected);
+                    observeVersions(isApplied ? written : observed);
+                    return Answer.createWrite(isApplied, observed);
                 });
     }
 
