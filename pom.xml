@@ -17,6 +17,7 @@
     <module>rondo-cql</module>
     <module>rondo-membership</module>
     <module>rondo-server</module>
+    <module>rondo-plugin</module>
     <module>rondo-client</module>
     <module>rondo-simulator</module>
     <module>rondo-workload</module>
@@ -29,6 +30,7 @@
     <!-- bin/rondo builds elsewhere, so that it never disturbs a test run. -->
     <output.directory>target</output.directory>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
+    <java-driver.version>4.19.4</java-driver.version>
     <errorprone.arguments>-Xplugin:ErrorProne -XepExcludedPaths:.*/generated-sources/.* -Xep:ArrayRecordComponent:OFF -Xep:EnumOrdinal:OFF -Xep:DoNotCallSuggester:OFF</errorprone.arguments>
     <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
   </properties>
@@ -88,6 +90,11 @@
       </dependency>
       <dependency>
         <groupId>io.rondo</groupId>
+        <artifactId>rondo-plugin</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.rondo</groupId>
         <artifactId>rondo-client</artifactId>
         <version>${project.version}</version>
       </dependency>
@@ -135,7 +142,7 @@
       <dependency>
         <groupId>org.apache.cassandra</groupId>
         <artifactId>java-driver-core</artifactId>
-        <version>4.19.4</version>
+        <version>${java-driver.version}</version>
       </dependency>
       <dependency>
         <groupId>at.yawk.lz4</groupId>
@@ -315,6 +322,13 @@
   </build>
 
   <profiles>
+    <!-- These tests need the cluster of driver-tests/run. -->
+    <profile>
+      <id>driver-tests</id>
+      <modules>
+        <module>driver-tests/java</module>
+      </modules>
+    </profile>
     <!-- The formatter check, the linter and the null checker. -Dquick turns them off. -->
     <profile>
       <id>checks</id>

@@ -16,6 +16,10 @@
 
   <dependencies>
     <dependency>
+      <groupId>io.rondo</groupId>
+      <artifactId>rondo-plugin</artifactId>
+    </dependency>
+    <dependency>
       <groupId>org.apache.cassandra</groupId>
       <artifactId>java-driver-core</artifactId>
     </dependency>

@@ -36,17 +36,18 @@ class ArchitectureTest {
             .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
             .importPackages("io.rondo");
 
-    private static final Map<String, List<String>> ALLOWED_DEPENDENCIES = Map.of(
-            "protocol", List.of(),
-            "storage", List.of("protocol"),
-            "archive", List.of("protocol", "storage"),
-            "cql", List.of("protocol"),
-            "membership", List.of("protocol"),
-            "server", List.of("protocol", "storage", "archive", "cql", "membership"),
-            "simulator", List.of("protocol", "storage", "archive", "cql", "membership"),
-            "client", List.of(),
-            "workload", List.of("client"),
-            "verify", List.of("client", "workload"));
+    private static final Map<String, List<String>> ALLOWED_DEPENDENCIES = Map.ofEntries(
+            Map.entry("protocol", List.of()),
+            Map.entry("storage", List.of("protocol")),
+            Map.entry("archive", List.of("protocol", "storage")),
+            Map.entry("cql", List.of("protocol")),
+            Map.entry("membership", List.of("protocol")),
+            Map.entry("server", List.of("protocol", "storage", "archive", "cql", "membership")),
+            Map.entry("simulator", List.of("protocol", "storage", "archive", "cql", "membership")),
+            Map.entry("plugin", List.of()),
+            Map.entry("client", List.of("plugin")),
+            Map.entry("workload", List.of("plugin", "client")),
+            Map.entry("verify", List.of("plugin", "client", "workload")));
 
     private static final Set<String> NONDETERMINISTIC_METHODS = Set.of(
             "java.lang.System.currentTimeMillis",

@@ -1,7 +1,6 @@
 package io.rondo.client;
 
 import com.datastax.oss.driver.api.core.CqlIdentifier;
-import com.datastax.oss.driver.api.core.loadbalancing.NodeDistance;
 import com.datastax.oss.driver.api.core.metadata.Node;
 import com.datastax.oss.driver.api.core.metadata.NodeState;
 import com.datastax.oss.driver.api.core.metadata.TokenMap;
@@ -13,6 +12,7 @@ import com.datastax.oss.driver.api.core.session.Session;
 import com.datastax.oss.driver.internal.core.metadata.token.Murmur3Token;
 import com.datastax.oss.driver.internal.core.pool.ChannelPool;
 import com.datastax.oss.driver.internal.core.session.DefaultSession;
+import io.rondo.plugin.internal.Connections;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -93,15 +93,6 @@ final class Coordinators {
                 .findAny();
     }
 
-    /** A new node has open connections before its pool takes requests, so this asks the pool if it is accessible. */
-    static boolean isConnected(Session session, Node node) {
-        if (session instanceof DefaultSession defaultSession) {
-            ChannelPool pool = defaultSession.getPools().get(node);
-            return pool != null && pool.size() > 0;
-        }
-        return node.getOpenConnections() > 0 && node.getDistance() != NodeDistance.IGNORED;
-    }
-
     /** Returns the token of the request's routing key, or null if the driver cannot compute it. */
     static @Nullable Token findToken(Session session, Request request) {
         if (request.getRoutingToken() != null) {
@@ -159,7 +150,7 @@ final class Coordinators {
         while (nodes.size() < MAX_COUNT && !remaining.isEmpty()) {
             Collections.swap(remaining, ThreadLocalRandom.current().nextInt(remaining.size()), remaining.size() - 1);
             Node node = remaining.remove(remaining.size() - 1);
-            if (isConnected(session, node) && !nodes.contains(node)) {
+            if (Connections.isConnected(session, node) && !nodes.contains(node)) {
                 nodes.add(node);
             }
         }

@@ -1,18 +1,10 @@
 package io.rondo.client;
 
 import com.datastax.oss.driver.api.core.AllNodesFailedException;
-import com.datastax.oss.driver.api.core.DriverException;
-import com.datastax.oss.driver.api.core.RequestThrottlingException;
-import com.datastax.oss.driver.api.core.connection.FrameTooLongException;
-import com.datastax.oss.driver.api.core.servererrors.FunctionFailureException;
 import com.datastax.oss.driver.api.core.servererrors.InvalidQueryException;
-import com.datastax.oss.driver.api.core.servererrors.OverloadedException;
-import com.datastax.oss.driver.api.core.servererrors.ProtocolError;
-import com.datastax.oss.driver.api.core.servererrors.QueryValidationException;
-import com.datastax.oss.driver.api.core.servererrors.ServerError;
 import com.datastax.oss.driver.api.core.servererrors.UnavailableException;
+import io.rondo.plugin.internal.AttemptErrors;
 import java.util.List;
-import java.util.concurrent.CompletionException;
 
 /** Classifies the errors that the driver reports for one attempt of a statement that is not marked idempotent. */
 public final class Errors {
@@ -20,24 +12,7 @@ public final class Errors {
 
     /** Returns whether the attempt may have taken effect, or may still do so. Says nothing about other attempts. */
     public static boolean mayHaveApplied(Throwable error) {
-        // The driver moves a non-idempotent statement to the next node only if it was not sent or was refused.
-        return !(error instanceof AllNodesFailedException
-                || error instanceof RequestThrottlingException
-                || error instanceof UnavailableException
-                || error instanceof OverloadedException
-                || error instanceof ServerError
-                || error instanceof FunctionFailureException
-                || error instanceof QueryValidationException
-                || error instanceof TransactionAbortedException);
-    }
-
-    /** Returns whether another attempt can succeed, as opposed to an error in the request itself. */
-    public static boolean isRetryable(Throwable error) {
-        return error instanceof DriverException
-                && !(error instanceof QueryValidationException
-                        || error instanceof FunctionFailureException
-                        || error instanceof ProtocolError
-                        || error instanceof FrameTooLongException);
+        return AttemptErrors.mayHaveApplied(error) && !(error instanceof TransactionAbortedException);
     }
 
     /** Returns whether the request ID belongs to another statement. The protocol has no error code for that. */
@@ -59,10 +34,5 @@ public final class Errors {
                         .findFirst()
                         .orElse(error)
                 : error;
-    }
-
-    /** Removes the wrapper that dependent completion stages put around an error. */
-    public static Throwable unwrap(Throwable error) {
-        return error instanceof CompletionException && error.getCause() != null ? error.getCause() : error;
     }
 }

@@ -9,6 +9,7 @@ import com.datastax.oss.driver.api.core.metadata.Node;
 import io.netty.util.Timeout;
 import io.netty.util.Timer;
 import io.netty.util.TimerTask;
+import io.rondo.plugin.internal.AttemptErrors;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -104,7 +105,7 @@ final class HedgedRequest {
                     if (error == null) {
                         handleResult(node, resultSet, startNanos);
                     } else {
-                        handleError(node, Errors.unwrap(error));
+                        handleError(node, AttemptErrors.unwrap(error));
                     }
                 });
             }
@@ -190,7 +191,7 @@ final class HedgedRequest {
             hasUnansweredAttempt |= Errors.mayHaveApplied(error);
             lastError = error;
         }
-        if (Errors.isRetryable(error)) {
+        if (AttemptErrors.isRetryable(error)) {
             context.nodeSelector().suspectNode(node, System.nanoTime());
             sendNextAttempt();
         } else {

@@ -8,6 +8,7 @@ import com.datastax.oss.driver.internal.core.loadbalancing.DefaultLoadBalancingP
 import com.datastax.oss.driver.internal.core.util.collection.CompositeQueryPlan;
 import com.datastax.oss.driver.internal.core.util.collection.LazyQueryPlan;
 import com.datastax.oss.driver.internal.core.util.collection.SimpleQueryPlan;
+import io.rondo.plugin.internal.Connections;
 import java.util.List;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +33,7 @@ public final class ReplicaFirstPolicy extends DefaultLoadBalancingPolicy {
         return new CompositeQueryPlan(new SimpleQueryPlan(nodes.toArray()), new LazyQueryPlan() {
             @Override
             protected Object[] computeNodes() {
-                if (nodes.stream().allMatch(node -> Coordinators.isConnected(session, node))) {
+                if (nodes.stream().allMatch(node -> Connections.isConnected(session, node))) {
                     return new Object[0];
                 }
                 return Coordinators.select(session, request).stream()

@@ -10,12 +10,14 @@ import com.datastax.oss.driver.api.core.cql.Statement;
 import com.datastax.oss.driver.api.core.metadata.Node;
 import com.datastax.oss.driver.api.core.metadata.token.Token;
 import com.datastax.oss.driver.internal.core.metadata.token.Murmur3Token;
-import com.datastax.oss.driver.internal.core.util.concurrent.BlockingOperation;
-import com.datastax.oss.driver.internal.core.util.concurrent.CompletableFutures;
 import io.netty.util.HashedWheelTimer;
 import io.netty.util.Timeout;
 import io.netty.util.Timer;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.rondo.plugin.internal.AttemptErrors;
+import io.rondo.plugin.internal.ClusterClock;
+import io.rondo.plugin.internal.Futures;
+import io.rondo.plugin.internal.RequestIds;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -24,7 +26,6 @@ import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
-import java.util.function.Supplier;
 
 /**
  * Exactly-once writes and hedged reads over a session of the Apache Java driver. While a majority of the replicas is
@@ -63,7 +64,7 @@ public final class RondoClient implements AutoCloseable {
     /** Creates a client, blocking until it has read the cluster's time. The caller keeps ownership of the session. */
     public static RondoClient create(CqlSession session, ClientOptions options) {
         ClusterClock clock = new ClusterClock(session);
-        if (!await(clock::synchronize)) {
+        if (!Futures.awaitResult(clock::synchronize)) {
             throw new IllegalStateException("No node of session " + session.getName() + " answered the time query");
         }
         RondoClient client = new RondoClient(session, clock, options);
@@ -95,13 +96,12 @@ public final class RondoClient implements AutoCloseable {
      *     apply it
      */
     public WriteResult write(Write write) {
-        return await(() -> writeAsync(write));
+        return Futures.awaitResult(() -> writeAsync(write));
     }
 
     /** The asynchronous form of {@link #write}. */
     public CompletionStage<WriteResult> writeAsync(Write write) {
-        HedgedRequest request =
-                new HedgedRequest(context, RequestIds.attachTransactionId(write.statement(), write.id()));
+        HedgedRequest request = createRequest(write);
         return request.start()
                 .handle((result, error) -> error == null
                         ? createResult(write, result)
@@ -111,7 +111,7 @@ public final class RondoClient implements AutoCloseable {
 
     /** Returns all rows of a {@code SELECT}, hedging each page. A write passed here could be applied twice. */
     public List<Row> read(Statement<?> statement) {
-        return await(() -> readAsync(statement));
+        return Futures.awaitResult(() -> readAsync(statement));
     }
 
     /** The asynchronous form of {@link #read}. */
@@ -126,7 +126,7 @@ public final class RondoClient implements AutoCloseable {
 
     /** Returns the final status of a write. A write that has not been evaluated yet is aborted by this call. */
     public TransactionStatus getStatus(TransactionId id) {
-        return await(() -> getStatusAsync(id));
+        return Futures.awaitResult(() -> getStatusAsync(id));
     }
 
     /** The asynchronous form of {@link #getStatus}. */
@@ -146,6 +146,22 @@ public final class RondoClient implements AutoCloseable {
         }
     }
 
+    /** With the token, the server refuses a statement whose status cannot be queried there. */
+    private HedgedRequest createRequest(Write write) {
+        ByteBuffer token = ByteBuffer.allocate(Long.BYTES).putLong(0, write.id().token());
+        return new HedgedRequest(
+                context, RequestIds.attachId(write.statement(), write.id().requestId(), "request-token", token));
+    }
+
+    /** The status is also APPLIED after an ELSE branch, so only the stored result tells whether the IF was true. */
+    private CompletionStage<WriteResult> fetchStoredResult(Write write) {
+        return createRequest(write)
+                .start()
+                .exceptionallyCompose(
+                        error -> failedFuture(new UnknownOutcomeException(write.id(), AttemptErrors.unwrap(error))))
+                .thenCompose(result -> createResult(write, result));
+    }
+
     private CompletionStage<WriteResult> createResult(Write write, AsyncResultSet result) {
         boolean applied = result.wasApplied();
         List<Row> rows = addRows(new ArrayList<>(), result);
@@ -157,7 +173,7 @@ public final class RondoClient implements AutoCloseable {
     private CompletionStage<TransactionStatus> getOutcome(Write write) {
         return getStatusAsync(write.id())
                 .exceptionallyCompose(
-                        error -> failedFuture(new UnknownOutcomeException(write.id(), Errors.unwrap(error))));
+                        error -> failedFuture(new UnknownOutcomeException(write.id(), AttemptErrors.unwrap(error))));
     }
 
     private CompletionStage<WriteResult> resolveError(Write write, boolean mayHaveApplied, Throwable writeError) {
@@ -166,10 +182,13 @@ public final class RondoClient implements AutoCloseable {
             return failedFuture(writeError);
         }
         return getOutcome(write).thenCompose(status -> switch (status) {
-            case APPLIED -> completedFuture(new WriteResult(true, List.of()));
+            case APPLIED ->
+                Statements.mayHaveElseBranch(write.statement())
+                        ? fetchStoredResult(write)
+                        : completedFuture(new WriteResult(true, List.of()));
             // A rejection such as an arithmetic overflow also has this status, and is the better answer.
             case NOT_APPLIED ->
-                Errors.isRetryable(writeError) || Errors.mayHaveApplied(writeError)
+                AttemptErrors.isRetryable(writeError) || Errors.mayHaveApplied(writeError)
                         ? completedFuture(new WriteResult(false, List.of()))
                         : failedFuture(writeError);
             case ABORTED -> failedFuture(new TransactionAbortedException(write.id(), writeError));
@@ -202,11 +221,5 @@ public final class RondoClient implements AutoCloseable {
     private static List<Row> addRows(List<Row> rows, AsyncResultSet page) {
         page.currentPage().forEach(rows::add);
         return rows;
-    }
-
-    /** Blocks as the driver's synchronous methods do: never on a driver thread, and with the driver's exceptions. */
-    private static <T> T await(Supplier<CompletionStage<T>> action) {
-        BlockingOperation.checkNotDriverThread();
-        return CompletableFutures.getUninterruptibly(action.get());
     }
 }

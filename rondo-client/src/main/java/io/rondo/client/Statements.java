@@ -14,15 +14,24 @@ final class Statements {
             WHITESPACE_AND_COMMENTS + "(?:INSERT|UPDATE|DELETE|BEGIN" + WHITESPACE_AND_COMMENTS
                     + "(?:BATCH|UNLOGGED|COUNTER))",
             Pattern.CASE_INSENSITIVE | Pattern.DOTALL);
+    private static final Pattern ELSE_KEYWORD = Pattern.compile("ELSE", Pattern.CASE_INSENSITIVE);
 
     private Statements() {}
 
     /** Returns whether the result of {@code statement} means "applied" if it lacks that column. For a transaction on release 0.6.0 it does not. */
     static boolean reportsOutcome(Statement<?> statement) {
-        String query = statement instanceof BoundStatement bound
+        return statement instanceof BatchStatement
+                || PLAIN_WRITE_START.matcher(getQuery(statement)).lookingAt();
+    }
+
+    static boolean mayHaveElseBranch(Statement<?> statement) {
+        return !reportsOutcome(statement)
+                && ELSE_KEYWORD.matcher(getQuery(statement)).find();
+    }
+
+    private static String getQuery(Statement<?> statement) {
+        return statement instanceof BoundStatement bound
                 ? bound.getPreparedStatement().getQuery()
                 : statement instanceof SimpleStatement simple ? simple.getQuery() : "";
-        return statement instanceof BatchStatement
-                || PLAIN_WRITE_START.matcher(query).lookingAt();
     }
 }

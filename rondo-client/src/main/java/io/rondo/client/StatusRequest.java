@@ -8,6 +8,7 @@ import com.datastax.oss.driver.api.core.servererrors.CoordinatorException;
 import com.datastax.oss.driver.internal.core.metadata.token.Murmur3Token;
 import io.netty.util.Timeout;
 import io.netty.util.TimerTask;
+import io.rondo.plugin.internal.AttemptErrors;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
@@ -88,7 +89,7 @@ final class StatusRequest implements TimerTask {
             onFinished.run();
             if (error == null) {
                 result.complete(status);
-            } else if (Errors.isRetryable(Errors.unwrap(error)) && !isMajorityLost()) {
+            } else if (AttemptErrors.isRetryable(AttemptErrors.unwrap(error)) && !isMajorityLost()) {
                 scheduleQuery();
             } else {
                 result.completeExceptionally(error);

@@ -20,6 +20,7 @@ import com.datastax.oss.protocol.internal.response.error.Unavailable;
 import com.datastax.oss.protocol.internal.response.error.WriteTimeout;
 import io.rondo.client.FakeCluster.Cell;
 import io.rondo.client.FakeCluster.Request;
+import io.rondo.plugin.internal.ClusterClock;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Arrays;
@@ -274,6 +275,21 @@ class RondoClientTest {
                         .applied())
                 .isFalse();
         assertThat(cluster.requests).hasSize(1);
+    }
+
+    @Test
+    void fetchesTheStoredResultIfTheStatusMayBeThatOfAnElseBranch() {
+        client = RondoClient.create(session, SHORT_TIMEOUT);
+        cluster.handler = replyWithStatus(
+                "APPLIED",
+                request -> request.reply(
+                        cluster.requests.stream().anyMatch(Request::isStatusQuery)
+                                ? createResult(false)
+                                : WRITE_TIMEOUT));
+
+        assertThat(client.write(client.newWrite(UPDATE.setQuery("BEGIN TRANSACTION IF THEN else")))
+                        .applied())
+                .isFalse();
     }
 
     @Test

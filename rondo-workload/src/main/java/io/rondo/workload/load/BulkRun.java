@@ -4,6 +4,7 @@ import com.datastax.oss.driver.internal.core.util.concurrent.CompletableFutures;
 import io.rondo.client.Errors;
 import io.rondo.client.TransactionAbortedException;
 import io.rondo.client.UnknownOutcomeException;
+import io.rondo.plugin.internal.AttemptErrors;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -108,7 +109,7 @@ final class BulkRun {
                     .whenComplete((response, error) -> schedule(
                             error == null
                                     ? () -> handleResponse(operation, response)
-                                    : () -> handleError(operation, Errors.unwrap(error)),
+                                    : () -> handleError(operation, AttemptErrors.unwrap(error)),
                             0));
         }
 
@@ -126,7 +127,7 @@ final class BulkRun {
 
         private void handleError(Operation operation, Throwable error) {
             operation.errorHandler().handleError(Errors.mayHaveApplied(error));
-            boolean isTransient = Errors.isRetryable(error)
+            boolean isTransient = AttemptErrors.isRetryable(error)
                     || error instanceof UnknownOutcomeException
                     || error instanceof TransactionAbortedException;
             if (failure == null && isTransient && System.nanoTime() - lastSuccessNanos < retryTimeout.toNanos()) {

@@ -2,6 +2,7 @@ package io.rondo.workload.load;
 
 import com.datastax.oss.driver.api.core.AllNodesFailedException;
 import io.rondo.client.Errors;
+import io.rondo.plugin.internal.AttemptErrors;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -129,7 +130,7 @@ final class Worker {
                 if (error == null) {
                     handleResponse(operation, dueNanos, completionNanos, response);
                 } else {
-                    handleError(operation, dueNanos, completionNanos, Errors.unwrap(error));
+                    handleError(operation, dueNanos, completionNanos, AttemptErrors.unwrap(error));
                 }
                 sendDueOperations(System.nanoTime());
             });

@@ -1,0 +1,1 @@
+"""Runs real drivers through a proxy that delays, loses and restamps their writes."""

@@ -1,0 +1,5 @@
+module rondo.io/plugin
+
+go 1.19
+
+require github.com/gocql/gocql v1.3.2

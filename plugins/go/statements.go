@@ -1,0 +1,36 @@
+package rondo
+
+import "strings"
+
+func isWrite(statement string) bool {
+	text := skipComments(statement)
+	return hasKeyword(text, "INSERT") || hasKeyword(text, "UPDATE") || hasKeyword(text, "DELETE") || hasKeyword(text, "BEGIN")
+}
+
+// enableValues works around gocql, which prepares a statement that starts with BEGIN only if its last word is "batch".
+func enableValues(statement string) string {
+	text := skipComments(statement)
+	if hasKeyword(text, "BEGIN") && hasKeyword(skipComments(text[len("BEGIN"):]), "TRANSACTION") {
+		return text + "\n-- batch"
+	}
+	return statement
+}
+
+func hasKeyword(text, keyword string) bool {
+	return len(text) >= len(keyword) && strings.EqualFold(text[:len(keyword)], keyword)
+}
+
+// skipComments returns text without its leading whitespace and comments.
+func skipComments(text string) string {
+	for {
+		text = strings.TrimLeft(text, " \t\r\n\f\uFEFF")
+		switch {
+		case strings.HasPrefix(text, "/*"):
+			_, text, _ = strings.Cut(text[len("/*"):], "*/")
+		case strings.HasPrefix(text, "--"), strings.HasPrefix(text, "//"):
+			text = strings.TrimLeftFunc(text, func(character rune) bool { return character != '\r' && character != '\n' })
+		default:
+			return text
+		}
+	}
+}
