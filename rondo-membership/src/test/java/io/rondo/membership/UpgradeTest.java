@@ -28,8 +28,7 @@ class UpgradeTest {
                         .supportsRelease07())
                 .isTrue();
         cluster.getNode(3).kill();
-        // Release 0.4.0 writes the state without its last list: a count and three releases. Nor has it the 16 bytes
-        // after them.
+        // Release 0.4.0 writes the state without its last list: a count and three releases.
         Register register = cluster.getNode(1).membership.getRegister(RegisterName.CLUSTER);
         ClusterState state = cluster.getNewestState();
         byte[] bytes = ClusterStateCodec.encode(new ClusterState(
