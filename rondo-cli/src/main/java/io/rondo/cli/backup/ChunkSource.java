@@ -23,7 +23,9 @@ final class ChunkSource {
     /** The replica has answered, but cannot serve the range from the cursor. */
     static final class MissingHistoryException extends ReplicaException {
         MissingHistoryException(int range, Address replica) {
-            super(range, replica + " lags, has restarted, or no longer has the range's history");
+            super(
+                    range,
+                    replica + " lags, has restarted, or no longer has the range's history (limited by history_bytes)");
         }
     }
 

@@ -65,7 +65,9 @@ public final class Checkpointer {
         hasRelocated = false;
         dueNodeBytes = nodeBytes + settings.checkpointBytes();
         for (RangeState range : state.getRanges()) {
-            range.getHistory().forgetRecordsBelow(limitPosition);
+            boolean keepsPinned =
+                    journal.hasSpace() && range.getHistory().isFollowedByBackup(state.getCurrentMicros(range));
+            range.getHistory().forgetRecordsBelow(limitPosition, keepsPinned);
             if (range.getOldestPosition() < limitPosition) {
                 hasRelocated = true;
                 state.getCheckpointWriter().relocateTransactions(range, limitPosition);

@@ -10,6 +10,9 @@ import it.unimi.dsi.fastutil.longs.LongList;
 public final class History {
     public static final long NOT_PINNED = Long.MAX_VALUE;
 
+    /** An outcome waits for a barrier, for a lagging replica and for a backup's next request, which take seconds each. */
+    private static final long MAX_BACKUP_LAG_MICROS = 15_000_000;
+
     private final LongArrayList timestampsMicros = new LongArrayList();
     private final LongArrayList positions = new LongArrayList();
     private long floorMicros;
@@ -27,6 +30,13 @@ public final class History {
 
     public void setPinnedMicros(long micros) {
         pinnedMicros = micros;
+    }
+
+    /** Whether a backup needs transactions of this history, and has copied all but those that it could not copy yet. */
+    public boolean isFollowedByBackup(long currentMicros) {
+        int index = countBelow(pinnedMicros);
+        return index < timestampsMicros.size()
+                && timestampsMicros.getLong(index) >= currentMicros - MAX_BACKUP_LAG_MICROS;
     }
 
     public long getOldestPosition() {
@@ -56,14 +66,14 @@ public final class History {
         }
     }
 
-    /** Raises the floor until no record below {@code position} is needed. */
-    public void forgetRecordsBelow(long position) {
+    /** Raises the floor until no record below {@code position} is needed, or if {@code keepsPinned}, at most to the pin. */
+    public void forgetRecordsBelow(long position, boolean keepsPinned) {
         if (oldestPosition < position) {
             int index = positions.size() - 1;
             while (positions.getLong(index) >= position) {
                 index--;
             }
-            raiseFloor(timestampsMicros.getLong(index) + 1);
+            raiseFloor(Math.min(timestampsMicros.getLong(index) + 1, keepsPinned ? pinnedMicros : NOT_PINNED));
         }
     }
 

@@ -12,7 +12,7 @@ class HistoryTest {
         history.add(20, 100);
         history.add(30, 700);
 
-        history.forgetRecordsBelow(200);
+        history.forgetRecordsBelow(200, false);
 
         assertThat(history.getFloorMicros()).isEqualTo(21);
         assertThat(history.getOldestPosition()).isEqualTo(700);

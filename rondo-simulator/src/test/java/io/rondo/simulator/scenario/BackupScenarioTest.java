@@ -85,6 +85,16 @@ class BackupScenarioTest {
     }
 
     @Test
+    void backupThatIsSecondsBehindOutlastsTheHistoryLimit() {
+        Copy backup = new Copy(1);
+        for (int index = 0; index < 3 * ROUND_COUNT; index++) {
+            scenario.awaitSuccess(scenario.append(1, TOKEN_A, TOKEN_A2, TOKEN_B));
+            scenario.runFor(100 * MILLISECOND);
+        }
+        assertThat(backup.copyChunks(BackupRequest.FUTURE_POINT)).isEqualTo(BackupChunk.Status.PENDING);
+    }
+
+    @Test
     void backupThatDoesNotFollowIsRefused() {
         Copy backup = new Copy(1);
         for (int round = 0; round < ROUND_COUNT; round++) {
