@@ -114,7 +114,7 @@ public final class Membership {
         gossiper = new Gossiper(context, registers, estimator, config.seeds(), this::scheduleAddressUpdate);
         joiner = new Joiner(context, config.seeds(), config.replacedNodeId());
         initClient = new InitClient(context);
-        responseChecker = new ResponseChecker(context);
+        responseChecker = new ResponseChecker(context, gossiper.getTable());
         founder = new Founder(context, registers);
         directory = new Directory(context, registers, gossiper);
         reporter = new ProgressReporter(context, gossiper);
@@ -277,7 +277,7 @@ public final class Membership {
 
     /** Tells the peers that this node stops with every request answered. Runs {@code callback} once all that are up know it. */
     public void announceDrain(Runnable callback) {
-        responseChecker.announceDrain(gossiper.getTable(), callback);
+        responseChecker.announceDrain(callback);
     }
 
     /** Founds a cluster on {@code hosts}. It succeeds without a change if they already form one. */

@@ -5,12 +5,13 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.handler.ssl.SslContext;
 import io.rondo.cql.auth.AccessControl;
 import io.rondo.cql.command.BoundedDatabase;
-import io.rondo.cql.plan.WriteStamp;
+import io.rondo.cql.metadata.WriteStamp;
 import io.rondo.cql.priority.LowPriorityService;
 import io.rondo.cql.reclaim.CoveredSchema;
 import io.rondo.cql.reclaim.Sweeper;
 import io.rondo.cql.request.RequestProcessor;
 import io.rondo.cql.request.RoleCommands;
+import io.rondo.cql.resend.ResendGuard;
 import io.rondo.cql.row.Limits;
 import io.rondo.membership.Membership;
 import io.rondo.membership.register.RegisterName;
@@ -165,8 +166,12 @@ final class ClientService {
         return initializer.getConnectionCount();
     }
 
-    ResponseStatus getResponseStatus(WriteOrigin origin) {
-        return processor.getResponseTracker().getStatus(origin);
+    CompletableFuture<ResponseStatus> fetchResponseStatus(WriteOrigin origin) {
+        return processor.fetchResponseStatus(origin);
+    }
+
+    long getResendEventCount(ResendGuard.Event event) {
+        return processor.getResendEventCount(event);
     }
 
     long getRefusalCount(Failure reason) {

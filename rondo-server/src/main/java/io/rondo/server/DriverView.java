@@ -250,7 +250,7 @@ final class DriverView implements ClusterView {
         CompletableFuture<ResponseStatus> status = new CompletableFuture<>();
         controlLoop.execute(() -> membership.fetchResponseStatus(origin, status::complete));
         return status.completeOnTimeout(
-                ResponseStatus.POSSIBLY_LOST, RESPONSE_CHECK_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+                ResponseStatus.UNREACHABLE, RESPONSE_CHECK_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
     }
 
     @Override

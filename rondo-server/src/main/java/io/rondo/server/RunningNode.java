@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.netty.channel.ChannelHandler;
 import io.rondo.cql.command.Commands;
+import io.rondo.cql.receipt.Receipts;
 import io.rondo.cql.request.RoleCommands;
 import io.rondo.cql.schema.SchemaCodec;
 import io.rondo.cql.system.StatementWarmUp;
@@ -187,7 +188,11 @@ final class RunningNode implements MembershipListener, AdministeredNode {
     void start() throws IOException, InterruptedException {
         NodeDescriptor descriptor = config.getDescriptor();
         NodeMetrics metrics = new NodeMetrics(
-                loopMetrics, storage, membership, reason -> clients == null ? 0 : clients.getRefusalCount(reason));
+                loopMetrics,
+                storage,
+                membership,
+                reason -> clients == null ? 0 : clients.getRefusalCount(reason),
+                event -> clients == null ? 0 : clients.getResendEventCount(event));
         AdminApi api = new AdminApi(membership, controlLoop, this, metrics, faults);
         loops.start(storage);
         listenOnControlLoop(descriptor.address().port(), acceptor);
@@ -286,8 +291,13 @@ final class RunningNode implements MembershipListener, AdministeredNode {
     }
 
     @Override
-    public ResponseStatus getResponseStatus(WriteOrigin origin) {
-        return clients == null ? ResponseStatus.SENT : clients.getResponseStatus(origin);
+    public void fetchResponseStatus(WriteOrigin origin, Consumer<ResponseStatus> callback) {
+        if (clients == null) {
+            callback.accept(ResponseStatus.SENT);
+        } else {
+            CompletableFuture<ResponseStatus> status = clients.fetchResponseStatus(origin);
+            var _ = status.isDone() ? status.thenAccept(callback) : status.thenAcceptAsync(callback, controlLoop);
+        }
     }
 
     @Override
@@ -354,7 +364,7 @@ final class RunningNode implements MembershipListener, AdministeredNode {
                 new RowExportFiles(directory.getPath(), membership),
                 observations,
                 membership,
-                Membership.extendDecoder(RestoreCommand.extendDecoder(Commands::decode)),
+                Membership.extendDecoder(RestoreCommand.extendDecoder(Receipts.extendDecoder(Commands::decode))),
                 connector,
                 handshaker,
                 loopMetrics,

@@ -12,8 +12,14 @@ public final class KeySpace {
 
     public static final byte TABLE_ROW = Keys.GROUPED_KIND;
 
-    /** Recent writes without a request ID, by which their late copies are recognized. */
+    /** The receipts of release 0.6.0. Old data and backups may hold them, so the value must never be reused. */
     public static final byte WRITE_RECEIPT = 4;
+
+    /** A token's recent writes without a request ID, by which their copies are recognized. */
+    public static final byte WRITE_HISTORY = Keys.DERIVED_KIND;
+
+    /** The same for statements on the schema and the roles, in the metadata partition. */
+    public static final byte STATEMENT_GROUP = 6;
 
     /** The horizon of a range, in its last token. No key space follows it. */
     public static final byte HORIZON = 0x7F;

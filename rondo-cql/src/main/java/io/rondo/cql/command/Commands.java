@@ -1,5 +1,8 @@
 package io.rondo.cql.command;
 
+import io.rondo.cql.history.CheckableWrite;
+import io.rondo.cql.history.CheckedCommand;
+import io.rondo.cql.metadata.StatementGroupCommand;
 import io.rondo.cql.row.Cell;
 import io.rondo.protocol.api.Command;
 import io.rondo.protocol.bytes.ByteReader;
@@ -21,8 +24,7 @@ public final class Commands {
     static final int BOUNDED = 12;
     static final int TTL_CLAMPING_RECLAIM = 13;
 
-    static final int STAMPED_WRITE = 20;
-    static final int METADATA_RECEIPT = 21;
+    // The commands of the packages history, metadata and receipt have the tags from 20 to 23.
 
     private Commands() {}
 
@@ -32,8 +34,9 @@ public final class Commands {
         int tag = reader.readByte();
         return switch (tag) {
             case WRITE, BOUNDED_WRITE -> WriteCommand.read(reader, encoded);
-            case STAMPED_WRITE -> StampedWriteCommand.read(reader, encoded);
-            case METADATA_RECEIPT -> MetadataReceiptCommand.read(reader);
+            case CheckedCommand.TAG -> CheckedCommand.read(reader, encoded, Commands::decodeCheckableWrite);
+            case StatementGroupCommand.TAG, StatementGroupCommand.RECEIPT_KEY_TAG ->
+                StatementGroupCommand.read(reader, tag);
             case BOUNDED -> BoundedCommand.read(reader);
             case READ -> ReadCommand.read(reader);
             case STATUS_BEFORE_UPGRADE -> StatusCommand.readBeforeUpgrade(reader);
@@ -43,6 +46,13 @@ public final class Commands {
             case PRUNE -> PruneCommand.read(reader);
             default -> throw new IllegalArgumentException("Unknown command tag " + tag);
         };
+    }
+
+    private static CheckableWrite decodeCheckableWrite(byte[] encoded) {
+        if (encoded.length > 0 && encoded[0] != CheckedCommand.TAG && decode(encoded) instanceof WriteCommand write) {
+            return new ProgramProperties(write);
+        }
+        throw new IllegalArgumentException("The command inside a checked command is no write");
     }
 
     static void writeIds(int[] ids, ByteWriter writer) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.rondo.cql.CqlException;
 import io.rondo.cql.bytes.Writers;
+import io.rondo.cql.history.WriteHistory;
 import io.rondo.cql.horizon.Horizon;
 import io.rondo.cql.row.Partition;
 import io.rondo.cql.row.StoredRow;
@@ -179,7 +180,7 @@ public record ReclaimCommand(
 
     private static boolean isReclaimable(Row row, long timestampMicros, ClockGaps gaps) {
         return Partition.getTableId(row.key()) == Partition.NO_TABLE
-                ? WriteReceipt.isExpired(row, timestampMicros)
+                ? WriteHistory.isExpired(row, timestampMicros)
                 : isExpiredRow(row.value(), timestampMicros, gaps);
     }
 

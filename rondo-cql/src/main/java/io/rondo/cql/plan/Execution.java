@@ -50,7 +50,7 @@ public interface Execution {
     default void checkStatusToken(long[] tokens) {}
 
     /** Null if nothing identifies the copies that a driver sends of this write. */
-    default @Nullable StampedFrame stampFrame() {
+    default @Nullable CopyProtection findCopyProtection() {
         return null;
     }
 

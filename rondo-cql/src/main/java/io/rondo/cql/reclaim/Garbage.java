@@ -2,7 +2,7 @@ package io.rondo.cql.reclaim;
 
 import io.rondo.cql.command.ReclaimCommand;
 import io.rondo.cql.command.RequestId;
-import io.rondo.cql.command.WriteReceipt;
+import io.rondo.cql.history.WriteHistory;
 import io.rondo.cql.row.Partition;
 import io.rondo.cql.row.StoredRow;
 import io.rondo.protocol.ring.ClockGaps;
@@ -71,7 +71,7 @@ record Garbage(long nowMicros, ClockGaps gaps, long calendarMicros, IntPredicate
 
     /** Cluster time may be ahead of the date that request IDs carry, so an outcome must be past retention by both. */
     private Kind getKind(Row row) {
-        if (WriteReceipt.isExpired(row, nowMicros)) {
+        if (WriteHistory.isExpired(row, nowMicros)) {
             return Kind.EXPIRED_ROW;
         }
         int tableId = Partition.getTableId(row.key());

@@ -2,8 +2,10 @@ package io.rondo.cql.request;
 
 import io.rondo.cql.StoredValue;
 import io.rondo.cql.auth.AccessControl;
+import io.rondo.cql.metadata.ResponseTracker;
 import io.rondo.cql.plan.ReadBudget;
 import io.rondo.cql.priority.LowPriorityService;
+import io.rondo.cql.resend.ResendGuard;
 import io.rondo.cql.schema.Schema;
 import io.rondo.cql.system.ClusterView;
 import io.rondo.cql.system.SystemTables;
@@ -29,6 +31,7 @@ record Environment(
         Executor executor,
         LowPriorityService lowPriority,
         ReadBudget readBudget,
+        ResendGuard resendGuard,
         ResponseTracker responseTracker,
         PreparationTracker preparationTracker,
         AtomicLongArray refusalCounts,

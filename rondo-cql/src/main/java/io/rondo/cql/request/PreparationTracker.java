@@ -2,6 +2,7 @@ package io.rondo.cql.request;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import io.rondo.cql.driver.DriverTrait;
 import java.lang.ref.WeakReference;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -98,6 +99,6 @@ final class PreparationTracker {
     }
 
     private static boolean isTracked(Session session) {
-        return session.getDriver().isJava() && !session.getDriver().clientId().isEmpty();
+        return session.getDriver().has(DriverTrait.FORGETS_PREPARED_TEXT);
     }
 }

@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.rondo.cql.CqlException;
 import io.rondo.cql.StoredValue;
+import io.rondo.cql.driver.Driver;
+import io.rondo.cql.driver.DriverTrait;
 import io.rondo.cql.schema.Column;
 import io.rondo.cql.schema.FormerColumn;
 import io.rondo.cql.schema.FormerColumn.RenamedField;
@@ -117,12 +119,18 @@ final class PreparedStatement {
     }
 
     byte[] getId(Driver driver) {
-        return usesMetadataId(driver) ? metadataId : driver.isPython() ? pythonId : driver.isNodeJs() ? nodeJsId : id;
+        if (usesMetadataId(driver)) {
+            return metadataId;
+        }
+        if (!driver.has(DriverTrait.BINDS_FIELDS_BY_NAME)) {
+            return id;
+        }
+        return driver.has(DriverTrait.REFRESHES_METADATA_AFTER_UNPREPARED) ? nodeJsId : pythonId;
     }
 
     /** Whether {@code requestedId} is from another schema, and {@code driver} does not replace it after UNPREPARED. */
     boolean isObsoleteId(byte[] requestedId, Driver driver) {
-        return !Arrays.equals(requestedId, getId(driver)) && !driver.isGocql();
+        return !Arrays.equals(requestedId, getId(driver)) && !driver.has(DriverTrait.PREPARES_ON_DEMAND);
     }
 
     boolean mayNameRequestId() {
@@ -147,13 +155,15 @@ final class PreparedStatement {
             Request request, byte[] requestedId, long preparedVersion, byte[] @Nullable [] values) {
         Driver driver = request.getSession().getDriver();
         // Node.js prepares on a restarted node in the background, and takes new metadata only after UNPREPARED.
-        if (mayHaveChangedFields && driver.isNodeJs() && request.getSession().discardInitialPreparation(this)) {
+        if (mayHaveChangedFields
+                && driver.has(DriverTrait.REFRESHES_METADATA_AFTER_UNPREPARED)
+                && request.getSession().discardInitialPreparation(this)) {
             throw createUnpreparedError(request.getSession(), requestedId);
         }
         boolean precedesRename = precedesRename(requestedId, driver);
         // After UNPREPARED, Python reports a changed ID as an error but sends the write again, so it must never be
         // applied.
-        if (precedesRename && driver.isPython()) {
+        if (precedesRename && driver.has(DriverTrait.REQUIRES_SAME_PREPARED_ID)) {
             throw CqlException.invalid(
                     "A field of a bound type has been renamed since the statement was prepared; prepare it again");
         }
@@ -169,7 +179,7 @@ final class PreparedStatement {
             throw CqlException.invalid(
                     "A column has changed its type since the statement was prepared; prepare it again in a new session");
         }
-        if (mayHaveChangedFields && bindsFieldsByName(driver)) {
+        if (mayHaveChangedFields && driver.has(DriverTrait.BINDS_FIELDS_BY_NAME)) {
             BoundValues.checkHasAllFields(planned.getVariables(), values, precedesRename ? renamedFields : Set.of());
         }
         return planned;
@@ -182,23 +192,18 @@ final class PreparedStatement {
         return new UnpreparedException(requestedId);
     }
 
-    /** These drivers encode exactly the fields of their metadata, and silently drop any others of the application's value. */
-    private static boolean bindsFieldsByName(Driver driver) {
-        return driver.isPython() || driver.isNodeJs();
-    }
-
     /** Whether {@code requestedId} differs from the current ID only by the names of fields. */
     private boolean precedesRename(byte[] requestedId, Driver driver) {
-        byte[] prefix = driver.isNodeJs() ? widenedId : id;
+        byte[] prefix = driver.has(DriverTrait.REFRESHES_METADATA_AFTER_UNPREPARED) ? widenedId : id;
         return !renamedFields.isEmpty()
-                && bindsFieldsByName(driver)
+                && driver.has(DriverTrait.BINDS_FIELDS_BY_NAME)
                 && !Arrays.equals(requestedId, getId(driver))
                 && Arrays.equals(Arrays.copyOf(requestedId, prefix.length), prefix);
     }
 
     /** gocql accepts a new ID, and its goroutines can still hold old metadata after their connection has prepared again. */
     private boolean usesMetadataId(Driver driver) {
-        return mayHaveChangedMetadata() && driver.isGocql();
+        return mayHaveChangedMetadata() && driver.has(DriverTrait.PREPARES_ON_DEMAND);
     }
 
     Key getKey() {

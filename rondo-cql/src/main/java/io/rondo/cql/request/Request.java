@@ -13,15 +13,15 @@ import io.rondo.cql.UnknownNameException;
 import io.rondo.cql.auth.AccessControl;
 import io.rondo.cql.auth.Grant;
 import io.rondo.cql.auth.Identity;
-import io.rondo.cql.command.MetadataGuard;
 import io.rondo.cql.command.OutcomeLookup;
+import io.rondo.cql.driver.DriverTrait;
 import io.rondo.cql.horizon.InheritedHorizon;
+import io.rondo.cql.plan.CopyProtection;
 import io.rondo.cql.plan.Plan;
 import io.rondo.cql.plan.ReadBudget;
 import io.rondo.cql.plan.RequestMode;
 import io.rondo.cql.plan.Requester;
 import io.rondo.cql.plan.Result;
-import io.rondo.cql.plan.StampedFrame;
 import io.rondo.cql.priority.Costs;
 import io.rondo.cql.schema.Schema;
 import io.rondo.cql.schema.Table;
@@ -75,7 +75,7 @@ final class Request extends BoundedExecution {
     private List<ColumnSpec> resultColumns = List.of();
     private boolean isAnswered;
     private byte @Nullable [] preparedId;
-    private @Nullable RequestStamper stamper;
+    private @Nullable ResendStage resendStage;
 
     /**
      * @param dispatcher plans and runs the request, again each time its schema turns out to be stale
@@ -121,16 +121,23 @@ final class Request extends BoundedExecution {
         }
     }
 
-    StoredValue.Guard createMetadataGuard() {
-        getStamper().markMetadataStatement();
-        return MetadataGuard.create(this, environment.database(), environment.executor());
+    byte @Nullable [] findPreparedId() {
+        return preparedId;
     }
 
-    private RequestStamper getStamper() {
-        if (stamper == null) {
-            stamper = new RequestStamper(environment, this);
+    int getStreamId() {
+        return frame.streamId();
+    }
+
+    StoredValue.Guard createMetadataGuard() {
+        return getResendStage().createMetadataGuard(null);
+    }
+
+    ResendStage getResendStage() {
+        if (resendStage == null) {
+            resendStage = new ResendStage(environment, this);
         }
-        return stamper;
+        return resendStage;
     }
 
     /** Whether the size of the frame alone makes the request expensive. */
@@ -289,12 +296,12 @@ final class Request extends BoundedExecution {
         if (!isAnswered) {
             isAnswered = true;
             finishMetering();
-            if (stamper != null || response instanceof Unprepared) {
-                getStamper().recordResponse(response);
+            if (resendStage != null || response instanceof Unprepared) {
+                getResendStage().recordResponse(response);
             }
             getSession().getResponder().respond(frame.streamId(), response, warnings);
-            if (stamper != null) {
-                getSession().getResponder().runAfterFlush(stamper::recordFlush);
+            if (resendStage != null) {
+                getSession().getResponder().runAfterFlush(resendStage::recordFlush);
             }
             if (holdsWorkingMemory()) {
                 getSession().getResponder().runAfterResponses(this::releaseWorkingBytes);
@@ -432,7 +439,9 @@ final class Request extends BoundedExecution {
 
     @Override
     public List<ColumnSpec> getPreparedColumns() {
-        return skipsMetadata() && getSession().getDriver().isGocql() ? resultColumns : List.of();
+        return skipsMetadata() && getSession().getDriver().has(DriverTrait.DECODES_BY_PREPARED_COLUMNS)
+                ? resultColumns
+                : List.of();
     }
 
     @Override
@@ -479,13 +488,13 @@ final class Request extends BoundedExecution {
     }
 
     @Override
-    public @Nullable StampedFrame stampFrame() {
-        return getStamper().stampFrame(arrival.refusedTimestamp(), preparedId);
+    public @Nullable CopyProtection findCopyProtection() {
+        return getResendStage().findCopyProtection();
     }
 
     @Override
     public boolean resendsAnyWrite() {
-        return getSession().getDriver().isPython();
+        return getSession().getDriver().has(DriverTrait.RESENDS_ANY_WRITE);
     }
 
     @Override

@@ -11,11 +11,15 @@ import io.rondo.cql.CqlException;
 import io.rondo.cql.StoredValue;
 import io.rondo.cql.auth.AccessControl;
 import io.rondo.cql.auth.Grant;
+import io.rondo.cql.driver.DriverTrait;
+import io.rondo.cql.history.CoordinatorId;
+import io.rondo.cql.metadata.ResponseTracker;
 import io.rondo.cql.plan.Plan;
 import io.rondo.cql.plan.ReadBudget;
 import io.rondo.cql.plan.RequestMode;
 import io.rondo.cql.priority.LowPriorityService;
 import io.rondo.cql.priority.LowPriorityThread;
+import io.rondo.cql.resend.ResendGuard;
 import io.rondo.cql.schema.Schema;
 import io.rondo.cql.schema.SchemaCodec;
 import io.rondo.cql.select.StatusPlan;
@@ -32,6 +36,8 @@ import io.rondo.cql.system.SystemTables;
 import io.rondo.protocol.api.Database;
 import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.api.Register;
+import io.rondo.protocol.api.WriteOrigin;
+import io.rondo.protocol.api.WriteOrigin.ResponseStatus;
 import io.rondo.protocol.host.Clock;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
@@ -77,6 +83,7 @@ public final class RequestProcessor {
             Executor executor,
             LowPriorityService lowPriority,
             @Nullable AccessControl accessControl) {
+        WriteOrigin localOrigin = cluster.createWriteOrigin(0, 0);
         environment = new Environment(
                 database,
                 new StoredValue<>(schemaRegister, new SchemaCodec(), executor),
@@ -86,6 +93,10 @@ public final class RequestProcessor {
                 executor,
                 lowPriority,
                 ReadBudget.createDefault(executor),
+                new ResendGuard(
+                        clock,
+                        new CoordinatorId(localOrigin.nodeId(), localOrigin.incarnation()),
+                        cluster::fetchResponseStatus),
                 new ResponseTracker(clock),
                 new PreparationTracker(),
                 new AtomicLongArray(Failure.values().length),
@@ -124,8 +135,26 @@ public final class RequestProcessor {
         return Optional.ofNullable(roleCommands);
     }
 
-    public ResponseTracker getResponseTracker() {
-        return environment.responseTracker();
+    /** What this node knows of its response to the write of {@code origin}. */
+    public CompletableFuture<ResponseStatus> fetchResponseStatus(WriteOrigin origin) {
+        CompletableFuture<ResponseStatus> status = environment.resendGuard().findResponseStatus(origin);
+        return status != null
+                ? status
+                : CompletableFuture.completedFuture(
+                        environment.responseTracker().getStatus(origin));
+    }
+
+    /** {@code isDrained} says whether this node has closed the connection of {@code session}, after it answered every request. */
+    public void recordClose(Session session, boolean isDrained) {
+        environment.resendGuard().recordClose(session.getChannel());
+        // If its write fails, the Python driver resends even the requests whose responses it has yet to read.
+        if (!isDrained || session.getDriver().has(DriverTrait.RESENDS_ANY_WRITE)) {
+            environment.responseTracker().recordAbort(session.getDriver(), session.getConnectionId());
+        }
+    }
+
+    public long getResendEventCount(ResendGuard.Event event) {
+        return environment.resendGuard().getEventCount(event);
     }
 
     public boolean requiresLogin() {
@@ -145,10 +174,7 @@ public final class RequestProcessor {
     /** Starts the request in {@code frame}. The session's responder gets exactly one response. */
     public void process(Session session, Session.Snapshot arrival, RequestFrame frame) {
         Request request = new Request(environment, session, arrival, frame, dispatcher, refusalHandler);
-        session.countFrame();
-        if (frame.message() instanceof Prepare) {
-            session.setLastPrepareMicros(environment.clock().getMonotonicMicros());
-        }
+        session.getChannel().recordFrame(frame.streamId(), environment.clock().getMonotonicMicros());
         try {
             if (roleCommands != null && !session.isLoggedIn()) {
                 roleCommands.logIn(request, frame.message());
@@ -191,7 +217,7 @@ public final class RequestProcessor {
             request.runAtLowPriority(JobKind.METADATA, () -> prepareForLookup(request, prepare.cqlQuery, refusal));
         } else if (refusal instanceof MissingFieldException
                 && request.getMessage() instanceof StatementMessage execute
-                && request.getSession().getDriver().isNodeJs()
+                && request.getSession().getDriver().has(DriverTrait.REFRESHES_METADATA_AFTER_UNPREPARED)
                 && request.getSession().countMissingField()) {
             // A lagging node may have replaced the driver's metadata since this connection prepared the statement.
             request.respondWithError(new UnpreparedException(requireNonNull(execute.id)));

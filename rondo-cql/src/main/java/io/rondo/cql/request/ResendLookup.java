@@ -3,6 +3,8 @@ package io.rondo.cql.request;
 import io.rondo.cql.CqlException;
 import io.rondo.cql.StoredValue;
 import io.rondo.cql.auth.Grant;
+import io.rondo.cql.driver.Driver;
+import io.rondo.cql.driver.DriverTrait;
 import io.rondo.cql.plan.Plan;
 import io.rondo.cql.priority.LowPriorityThread;
 import io.rondo.cql.schema.FormerSchemas;
@@ -117,7 +119,7 @@ final class ResendLookup {
         Driver driver = request.getSession().getDriver();
         if (statement != null
                 && id != null
-                && driver.isGocql()
+                && driver.has(DriverTrait.DECODES_BY_PREPARED_COLUMNS)
                 && !statement.getPlanned().getResultColumns().isEmpty()
                 && !Arrays.equals(id, statement.getId(driver))) {
             request.getSession().recordUnknownId(id);

@@ -12,6 +12,7 @@ import com.datastax.oss.protocol.internal.response.result.RowsMetadata;
 import io.rondo.cql.CqlException;
 import io.rondo.cql.OverloadedException;
 import io.rondo.cql.ddl.AlreadyExistsException;
+import io.rondo.cql.resend.RetryException;
 import io.rondo.cql.row.Limits;
 import io.rondo.cql.system.ClusterView;
 import io.rondo.cql.term.FunctionFailureException;
@@ -56,10 +57,16 @@ final class Responses {
                 new ReadTimeout(
                         getMessage(error),
                         consistency,
-                        error instanceof ResendException ? majority : 0,
+                        error instanceof RetryException ? majority : 0,
                         majority,
                         false);
-            case ErrorCode.WRITE_TIMEOUT -> new WriteTimeout(getMessage(error), consistency, 0, majority, "CAS");
+            case ErrorCode.WRITE_TIMEOUT ->
+                new WriteTimeout(
+                        getMessage(error),
+                        consistency,
+                        0,
+                        majority,
+                        error instanceof RetryException ? "BATCH_LOG" : "CAS");
             default -> new com.datastax.oss.protocol.internal.response.Error(error.getCode(), getMessage(error));
         };
     }

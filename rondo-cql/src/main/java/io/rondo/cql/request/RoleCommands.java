@@ -73,7 +73,7 @@ public final class RoleCommands {
         StoredValue.Guard guard =
                 statement instanceof RoleStatement.ListRoles || statement instanceof RoleStatement.ListPermissions
                         ? StoredValue.Guard.NONE
-                        : request.createMetadataGuard();
+                        : request.getResendStage().createMetadataGuard(describeWithoutPassword(statement));
         request.continueAfter(
                 environment
                         .schema()
@@ -85,6 +85,16 @@ public final class RoleCommands {
                                         .thenApply(_ -> result)
                                 : CompletableFuture.completedFuture(result)),
                 request::complete);
+    }
+
+    /** Null if {@code statement} has no password. */
+    private static @Nullable String describeWithoutPassword(RoleStatement statement) {
+        return switch (statement) {
+            case RoleStatement.CreateRole create
+            when create.options().password() != null -> "CREATE ROLE " + create.role();
+            case RoleStatement.AlterRole alter when alter.options().password() != null -> "ALTER ROLE " + alter.role();
+            default -> null;
+        };
     }
 
     /**

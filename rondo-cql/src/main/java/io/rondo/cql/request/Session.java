@@ -5,8 +5,12 @@ import static java.util.Objects.requireNonNull;
 import com.datastax.oss.protocol.internal.Message;
 import io.rondo.cql.auth.AccessControl;
 import io.rondo.cql.auth.Identity;
+import io.rondo.cql.driver.Driver;
+import io.rondo.cql.driver.DriverTrait;
 import io.rondo.cql.priority.CostPredictor;
 import io.rondo.cql.priority.LowPriorityScheduler;
+import io.rondo.cql.receipt.UnpreparedBatches;
+import io.rondo.cql.resend.ClientChannel;
 import io.rondo.cql.write.CommandPlan;
 import java.util.HashSet;
 import java.util.List;
@@ -14,7 +18,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** The state of one client connection that statements depend on. Thread-safe. */
@@ -31,7 +34,7 @@ public final class Session {
     }
 
     /** The state in which a request arrives. The request may wait, and a later {@code USE} or {@code PREPARE} must not apply to it. */
-    public record Snapshot(@Nullable String keyspace, long preparationCount, long refusedTimestamp) {}
+    public record Snapshot(@Nullable String keyspace, long preparationCount) {}
 
     private record Preparation(long index, long schemaVersion) {}
 
@@ -54,17 +57,12 @@ public final class Session {
     private final LowPriorityScheduler.Flow computationFlow = new LowPriorityScheduler.Flow();
     private final CostPredictor costPredictor = new CostPredictor();
     private final UnpreparedBatches unpreparedBatches = new UnpreparedBatches();
-    private final FrameDelays frameDelays = new FrameDelays();
-    private final ExpectedRetries expectedRetries = new ExpectedRetries();
-    private final AtomicLong frameCount = new AtomicLong();
-    private volatile Snapshot snapshot = new Snapshot(null, 0, StatementMessage.NO_TIMESTAMP);
-    private volatile Driver driver = Driver.UNKNOWN;
+    private volatile Snapshot snapshot = new Snapshot(null, 0);
+    private volatile ClientChannel channel = new ClientChannel(Driver.UNKNOWN);
     private volatile @Nullable Identity identity;
     private volatile boolean isClosed;
-    private volatile long lastPrepareMicros = Long.MIN_VALUE;
     private boolean hasDiscardedSuffix;
     private boolean hasRefusedMissingField;
-    private long nextRefusedTimestamp = StatementMessage.NO_TIMESTAMP;
     private int awaitedPreparationCount;
     private long preparationRequestMicros;
 
@@ -125,7 +123,9 @@ public final class Session {
     /** Whether the driver may have an ID of {@code statement} from a newer schema than this node's. */
     synchronized boolean mayHaveNewerId(PreparedStatement statement) {
         byte[] id = unknownIds.get(statement.getKey());
-        return id == null ? hasDiscardedSuffix && driver.isNodeJs() : statement.isObsoleteId(id, driver);
+        return id == null
+                ? hasDiscardedSuffix && getDriver().has(DriverTrait.REFRESHES_METADATA_AFTER_UNPREPARED)
+                : statement.isObsoleteId(id, getDriver());
     }
 
     /** True for every second value without its last fields, so that UNPREPARED for those cannot repeat for ever. */
@@ -136,41 +136,39 @@ public final class Session {
 
     /** gocql prepares only for an execution, and does so on each node before its first {@code EXECUTE} there. */
     boolean mayAwaitPreparation(String text) {
-        return (driver.isGocql() && ResendLookup.mayNameRequestId(text)) || !unknownIds.isEmpty();
+        return (getDriver().has(DriverTrait.PREPARES_ON_DEMAND) && ResendLookup.mayNameRequestId(text))
+                || !unknownIds.isEmpty();
     }
 
     /** The ID with which to answer the preparation of {@code statement} if an execution may be waiting for it, otherwise null. */
     byte @Nullable [] findAwaitedId(PreparedStatement statement) {
         byte[] id = unknownIds.get(statement.getKey());
         if (id == null
-                && driver.isGocql()
+                && getDriver().has(DriverTrait.PREPARES_ON_DEMAND)
                 && statement.getPlanned().getPlan() instanceof CommandPlan command
                 && command.hasRequestIdClause()) {
-            return statement.getId(driver);
+            return statement.getId(getDriver());
         }
         // These drivers insist on their ID, and keep the variables that belong to it.
-        if (id == null || driver.isJava() || driver.isPython()) {
+        if (id == null || getDriver().has(DriverTrait.REQUIRES_SAME_PREPARED_ID)) {
             return id;
         }
-        return statement.isObsoleteId(id, driver) ? null : statement.getId(driver);
+        return statement.isObsoleteId(id, getDriver()) ? null : statement.getId(getDriver());
     }
 
     synchronized void recordPreparation(PreparedStatement statement) {
         awaitedPreparationCount = Math.max(0, awaitedPreparationCount - 1);
         byte[] executedId = unknownIds.remove(statement.getKey());
         boolean mayHaveChanged = statement.mayHaveChangedMetadata()
-                || (executedId != null && statement.isObsoleteId(executedId, driver));
-        if (nextRefusedTimestamp != StatementMessage.NO_TIMESTAMP) {
-            setRefusedTimestamp(nextRefusedTimestamp);
-            nextRefusedTimestamp = StatementMessage.NO_TIMESTAMP;
-        }
+                || (executedId != null && statement.isObsoleteId(executedId, getDriver()));
+        channel.recordPreparation();
         long schemaVersion = statement.getPlanned().getSchemaVersion();
         if (mayHaveChanged && getPreparedVersion(statement, snapshot) != schemaVersion) {
             if (preparations.size() >= MAX_PREPARED_VERSION_COUNT) {
                 preparations.clear();
             }
             preparations.put(statement.getKey(), new Preparation(snapshot.preparationCount(), schemaVersion));
-            snapshot = new Snapshot(snapshot.keyspace(), snapshot.preparationCount() + 1, snapshot.refusedTimestamp());
+            snapshot = new Snapshot(snapshot.keyspace(), snapshot.preparationCount() + 1);
         }
     }
 
@@ -187,32 +185,12 @@ public final class Session {
         return costPredictor;
     }
 
-    void countFrame() {
-        frameCount.incrementAndGet();
-    }
-
-    long getFrameCount() {
-        return frameCount.get();
-    }
-
-    long getLastPrepareMicros() {
-        return lastPrepareMicros;
-    }
-
-    void setLastPrepareMicros(long micros) {
-        lastPrepareMicros = micros;
-    }
-
-    FrameDelays getFrameDelays() {
-        return frameDelays;
+    ClientChannel getChannel() {
+        return channel;
     }
 
     UnpreparedBatches getUnpreparedBatches() {
         return unpreparedBatches;
-    }
-
-    ExpectedRetries getExpectedRetries() {
-        return expectedRetries;
     }
 
     Responder getResponder() {
@@ -220,11 +198,7 @@ public final class Session {
     }
 
     synchronized void setKeyspace(String keyspace) {
-        snapshot = new Snapshot(keyspace, snapshot.preparationCount(), snapshot.refusedTimestamp());
-    }
-
-    synchronized void setRefusedTimestamp(long timestamp) {
-        snapshot = new Snapshot(snapshot.keyspace(), snapshot.preparationCount(), timestamp);
+        snapshot = new Snapshot(keyspace, snapshot.preparationCount());
     }
 
     /** Whether a statement that this node has may get {@code UNPREPARED}. */
@@ -233,24 +207,19 @@ public final class Session {
             awaitedPreparationCount = 0;
         }
         if (awaitedPreparationCount == MAX_AWAITED_PREPARATION_COUNT) {
-            return !driver.isJava();
+            return !getDriver().has(DriverTrait.THROTTLES_PREPARATIONS);
         }
         awaitedPreparationCount++;
         preparationRequestMicros = nowMicros;
         return true;
     }
 
-    /** The frames before that {@code PREPARE} can be further copies that the driver has abandoned. */
-    synchronized void setRefusedTimestampAtNextPreparation(long timestamp) {
-        nextRefusedTimestamp = Math.max(nextRefusedTimestamp, timestamp);
-    }
-
     public Driver getDriver() {
-        return driver;
+        return channel.getDriver();
     }
 
     public void setDriver(Driver driver) {
-        this.driver = driver;
+        channel = new ClientChannel(driver);
     }
 
     long getConnectionId() {

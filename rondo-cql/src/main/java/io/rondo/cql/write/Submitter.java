@@ -7,17 +7,17 @@ import io.rondo.cql.command.CommandResult;
 import io.rondo.cql.command.Fingerprint;
 import io.rondo.cql.command.GuardedSubmission;
 import io.rondo.cql.command.InputSizeCheck;
+import io.rondo.cql.command.ProgramProperties;
 import io.rondo.cql.command.RequestGuard;
 import io.rondo.cql.command.RequestId;
 import io.rondo.cql.command.ResultCallback;
-import io.rondo.cql.command.StampedSubmission;
-import io.rondo.cql.command.Volatility;
 import io.rondo.cql.command.WriteCommand;
 import io.rondo.cql.command.WriteProgram;
+import io.rondo.cql.history.Volatility;
+import io.rondo.cql.plan.CopyProtection;
 import io.rondo.cql.plan.Execution;
 import io.rondo.cql.plan.RequestMode;
 import io.rondo.cql.plan.Result;
-import io.rondo.cql.plan.StampedFrame;
 import io.rondo.cql.priority.Costs;
 import io.rondo.cql.row.Partition;
 import io.rondo.cql.term.Bindings;
@@ -159,18 +159,15 @@ final class Submitter {
             long knownNanos,
             ResultCallback callback) {
         execution.expectCost(knownNanos);
-        // Each copy of a request generates another ID, so a receipt replaces it.
+        // Each copy of a request generates another ID, which therefore protects nothing.
         boolean isIdGenerated = findIdSource(execution) == IdSource.GENERATED;
-        boolean needsReceipt = isIdGenerated || (requestId == null && (canOverwrite || execution.resendsAnyWrite()));
-        StampedFrame frame = needsReceipt ? execution.stampFrame() : null;
-        if (frame != null) {
-            new StampedSubmission(
-                            execution,
-                            createCommand(execution, tokens, null, program, callback),
-                            new Volatility(hasVolatileValue || isIdGenerated, hasVolatilePartitionKey),
-                            frame,
-                            callback)
-                    .start();
+        boolean needsProtection = isIdGenerated || (requestId == null && (canOverwrite || execution.resendsAnyWrite()));
+        CopyProtection protection = needsProtection ? execution.findCopyProtection() : null;
+        if (protection != null) {
+            protection.submitWrite(
+                    new ProgramProperties(createCommand(execution, tokens, null, program, callback)),
+                    new Volatility(hasVolatileValue || isIdGenerated, hasVolatilePartitionKey),
+                    callback);
         } else if (requestId == null) {
             InputSizeCheck.submit(execution, createCommand(execution, tokens, null, program, callback), callback);
         } else {

@@ -3,13 +3,10 @@ package io.rondo.cql.reclaim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rondo.cql.command.ReclaimCommand;
-import io.rondo.cql.plan.WriteStamp;
-import io.rondo.cql.plan.WriteStamp.Renewal;
 import io.rondo.cql.schema.Schema;
 import io.rondo.cql.testing.CheckedDatabase;
 import io.rondo.cql.testing.TestSession;
 import io.rondo.protocol.api.Failure;
-import io.rondo.protocol.api.WriteOrigin;
 import io.rondo.protocol.host.StorageUsage;
 import io.rondo.protocol.ring.ClockGaps;
 import io.rondo.protocol.row.Keys;
@@ -45,14 +42,14 @@ final class SweeperTest {
     }
 
     @Test
-    void deletesWriteReceiptsAfterAnHour() {
+    void deletesWriteHistoriesAfterAnHour() {
         for (int index = 0; index < 300; index++) {
-            session.setWriteStamp(new WriteStamp(index, new WriteOrigin(1, 1, 0, index), true, Renewal.RARE));
+            session.setDriverTimestamp(database.getClusterMicros() + index);
             insertItem(index < 100 ? index : 0, 0, "TTL 0");
         }
         database.advanceSeconds(3000);
         sweep();
-        assertThat(database.getRowCount()).isEqualTo(100 + 300);
+        assertThat(database.getRowCount()).as("rows, heads and one tail").isEqualTo(100 + 100 + 1);
 
         database.advanceSeconds(3600);
         sweep();

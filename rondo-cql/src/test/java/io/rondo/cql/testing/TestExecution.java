@@ -2,20 +2,16 @@ package io.rondo.cql.testing;
 
 import io.rondo.cql.CqlException;
 import io.rondo.cql.horizon.InheritedHorizon;
+import io.rondo.cql.plan.CopyProtection;
 import io.rondo.cql.plan.Execution;
 import io.rondo.cql.plan.Result;
-import io.rondo.cql.plan.StampedFrame;
-import io.rondo.cql.plan.WriteStamp;
 import io.rondo.cql.schema.Schema;
 import io.rondo.protocol.api.Database;
-import io.rondo.protocol.api.WriteOrigin;
-import io.rondo.protocol.api.WriteOrigin.ResponseStatus;
 import io.rondo.protocol.host.Clock;
 import io.rondo.protocol.ring.FeatureLevel;
 import io.rondo.protocol.ring.Ranges;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 
 /** An execution that collects its results and errors in {@code answers}. */
 public record TestExecution(
@@ -30,9 +26,9 @@ public record TestExecution(
         FeatureLevel getFeatureLevel,
         Schema getSchema,
         boolean isSchemaCovered,
-        WriteStamp getStamp,
+        TestDriver driver,
         List<Object> answers)
-        implements Execution, StampedFrame {
+        implements Execution {
     @Override
     public void complete(Result result) {
         answers.add(result instanceof Result.Rows page ? page.copy() : result);
@@ -49,22 +45,7 @@ public record TestExecution(
     }
 
     @Override
-    public StampedFrame stampFrame() {
-        return getStamp == null ? null : this;
-    }
-
-    @Override
-    public void fetchResponseStatus(WriteOrigin origin, Consumer<ResponseStatus> action) {
-        action.accept(ResponseStatus.POSSIBLY_LOST);
-    }
-
-    @Override
-    public void refuseDuplicate(CqlException error) {
-        fail(error);
-    }
-
-    @Override
-    public void requestResend(long earlierTimestamp, boolean isLate) {
-        fail(CqlException.unavailable("resend"));
+    public CopyProtection findCopyProtection() {
+        return driver == null ? null : driver.createProtection(this);
     }
 }

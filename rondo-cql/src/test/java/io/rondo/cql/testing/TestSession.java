@@ -10,7 +10,6 @@ import io.rondo.cql.ddl.SchemaEditor;
 import io.rondo.cql.horizon.InheritedHorizon;
 import io.rondo.cql.plan.Plan;
 import io.rondo.cql.plan.Result;
-import io.rondo.cql.plan.WriteStamp;
 import io.rondo.cql.planner.Planner;
 import io.rondo.cql.reclaim.Sweeper;
 import io.rondo.cql.schema.Schema;
@@ -37,7 +36,7 @@ public final class TestSession {
     private Schema schema = Schema.EMPTY;
     private boolean isSchemaCovered;
     private FeatureLevel featureLevel = FeatureLevel.LATEST;
-    private WriteStamp writeStamp;
+    private TestDriver driver;
     private InheritedHorizon inheritedHorizon = InheritedHorizon.NONE;
 
     public TestSession(String... definitions) {
@@ -53,8 +52,8 @@ public final class TestSession {
         featureLevel = level;
     }
 
-    public void setWriteStamp(WriteStamp stamp) {
-        writeStamp = stamp;
+    public void setDriverTimestamp(long timestamp) {
+        driver = new TestDriver(timestamp);
     }
 
     public Schema getSchema() {
@@ -136,7 +135,7 @@ public final class TestSession {
                 featureLevel,
                 schema,
                 isSchemaCovered,
-                writeStamp,
+                driver,
                 new ArrayList<>());
         plan.execute(execution);
         assertThat(execution.answers()).hasSize(1);

@@ -42,16 +42,18 @@ public final class ResponseChecker {
     }
 
     private final Context context;
+    private final StatusTable statuses;
     private final Map<WriteOrigin, Query> queries = new HashMap<>();
     private final Map<Integer, Integer> drainedIncarnations = new HashMap<>();
     private final Set<Integer> unacknowledgedNodeIds = new HashSet<>();
     private Runnable drainCallback = () -> {};
 
-    public ResponseChecker(Context context) {
+    public ResponseChecker(Context context, StatusTable statuses) {
+        this.statuses = statuses;
         this.context = context;
     }
 
-    /** Waits while the response is pending. After the timeout it counts as possibly lost. */
+    /** Waits while the response is pending. After the timeout its coordinator counts as unreachable. */
     public void fetchResponseStatus(WriteOrigin origin, Consumer<ResponseStatus> callback) {
         joinQuery(origin, callback).mayUseRelay = true;
     }
@@ -66,7 +68,7 @@ public final class ResponseChecker {
     }
 
     /** Tells the peers that this node stops with every request answered. Runs {@code callback} once all that are up know it. */
-    public void announceDrain(StatusTable statuses, Runnable callback) {
+    public void announceDrain(Runnable callback) {
         drainCallback = callback;
         List<Node> peers = context.getState().nodes().stream()
                 .filter(node -> node.id() != context.getNodeId())
@@ -95,7 +97,10 @@ public final class ResponseChecker {
 
     private void answerRequest(Address sender, WriteOrigin origin) {
         if (isLocal(origin)) {
-            context.send(sender, new ResponseStatusReply(origin, getLocalStatus(origin)));
+            context.host
+                    .listener()
+                    .fetchResponseStatus(
+                            origin, status -> context.send(sender, new ResponseStatusReply(origin, status)));
             return;
         }
         joinQuery(origin, status -> {
@@ -115,9 +120,10 @@ public final class ResponseChecker {
         if (drainedIncarnations.getOrDefault(origin.nodeId(), 0) >= origin.incarnation()) {
             onStatus(origin, ResponseStatus.SENT);
         } else if (context.getNowMicros() >= query.deadlineMicros) {
-            onStatus(origin, ResponseStatus.POSSIBLY_LOST);
+            onStatus(origin, ResponseStatus.UNREACHABLE);
         } else if (isLocal(origin)) {
-            onStatus(origin, getLocalStatus(origin));
+            scheduleRequest(origin, query, RESEND_INTERVAL_MICROS);
+            context.host.listener().fetchResponseStatus(origin, status -> onStatus(origin, status));
         } else {
             scheduleRequest(origin, query, RESEND_INTERVAL_MICROS);
             // A node that has left may still drain its clients.
@@ -147,10 +153,6 @@ public final class ResponseChecker {
 
     private boolean isLocal(WriteOrigin origin) {
         return origin.nodeId() == context.getNodeId() && origin.incarnation() == context.identity.incarnation();
-    }
-
-    private ResponseStatus getLocalStatus(WriteOrigin origin) {
-        return context.host.listener().getResponseStatus(origin);
     }
 
     private void onStatus(WriteOrigin origin, ResponseStatus status) {

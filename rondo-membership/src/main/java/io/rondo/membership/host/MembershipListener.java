@@ -4,6 +4,7 @@ import io.rondo.membership.state.ClusterState;
 import io.rondo.membership.state.Node;
 import io.rondo.protocol.api.WriteOrigin;
 import io.rondo.protocol.api.WriteOrigin.ResponseStatus;
+import java.util.function.Consumer;
 
 /** Called on the membership thread. */
 public interface MembershipListener {
@@ -28,9 +29,9 @@ public interface MembershipListener {
     /** This node has been deleted from the directory. It holds no range, and the host stops it. */
     void onRemoved();
 
-    /** The status of this node's response to a client's write in this incarnation. */
-    default ResponseStatus getResponseStatus(WriteOrigin origin) {
-        return ResponseStatus.SENT;
+    /** Passes on the status of this node's response to a client's write in this incarnation, at once or later, on the calling thread. */
+    default void fetchResponseStatus(WriteOrigin origin, Consumer<ResponseStatus> callback) {
+        callback.accept(ResponseStatus.SENT);
     }
 
     /** A condition that the operator should see, such as a wrong clock or a refused join. */

@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 
 /** One address with its disk, its clock and the membership process that runs there. */
 public final class FakeNode implements FileStore, SystemClock, MembershipListener {
@@ -240,7 +241,7 @@ public final class FakeNode implements FileStore, SystemClock, MembershipListene
     }
 
     @Override
-    public ResponseStatus getResponseStatus(WriteOrigin origin) {
-        return responseStatus;
+    public void fetchResponseStatus(WriteOrigin origin, Consumer<ResponseStatus> callback) {
+        callback.accept(responseStatus);
     }
 }

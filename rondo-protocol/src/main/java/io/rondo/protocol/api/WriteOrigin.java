@@ -10,11 +10,13 @@ public record WriteOrigin(int nodeId, int incarnation, long connectionId, long t
         POSSIBLY_LOST,
         /** Sent, but the driver may still be refreshing its schema, and accepts the response to a copy until it has. */
         PROCESSING,
-        /** Sent so long ago that the driver has handled it. Reported only for statements on the schema or the roles. */
-        RECEIVED;
+        /** The driver has handled it. */
+        RECEIVED,
+        /** The coordinator does not reply. No message carries this. */
+        UNREACHABLE;
 
         public boolean isSent() {
-            return this != PENDING && this != POSSIBLY_LOST;
+            return this == SENT || this == PROCESSING || this == RECEIVED;
         }
     }
 }

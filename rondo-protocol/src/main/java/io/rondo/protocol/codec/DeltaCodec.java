@@ -4,6 +4,7 @@ import static io.rondo.protocol.Invariants.checkState;
 
 import io.rondo.protocol.bytes.ByteReader;
 import io.rondo.protocol.bytes.ByteWriter;
+import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Write;
 import io.rondo.protocol.txn.Definition;
 import io.rondo.protocol.txn.Effect;
@@ -87,7 +88,7 @@ public final class DeltaCodec {
     /** Searches the commands for the middle of the value. Writes {@code put} and returns true if that finds a long enough copy. */
     private boolean writeIfCopied(Write.Put put) {
         byte[] value = put.value();
-        if (value.length < MIN_COPY_BYTES) {
+        if (value.length < MIN_COPY_BYTES || Keys.isDerived(put.key())) {
             return false;
         }
         int middleOffset = value.length / 2;

@@ -22,6 +22,9 @@ public final class Keys {
      */
     public static final byte WRITE_ONCE_KIND = 1;
 
+    /** The first byte after the token of rows that contain no bytes of a command. It is a hint that saves a search, and changes no result. */
+    public static final byte DERIVED_KIND = 5;
+
     private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
     private Keys() {}
@@ -49,6 +52,10 @@ public final class Keys {
 
     public static boolean isWriteOnce(byte[] key) {
         return key.length > TOKEN_LENGTH && key[TOKEN_LENGTH] == WRITE_ONCE_KIND;
+    }
+
+    public static boolean isDerived(byte[] key) {
+        return key.length > TOKEN_LENGTH && key[TOKEN_LENGTH] == DERIVED_KIND;
     }
 
     /** The inclusive lower bound of the keys of {@code token}. */

@@ -15,6 +15,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.util.concurrent.ScheduledFuture;
 import io.rondo.cql.CqlException;
+import io.rondo.cql.driver.DriverTrait;
 import io.rondo.cql.request.RequestFrame;
 import io.rondo.cql.request.RequestProcessor;
 import io.rondo.cql.request.RowsMessage;
@@ -150,12 +151,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
     public void handlerRemoved(ChannelHandlerContext context) {
         handshakeTimer.cancel(false);
         session.markClosed();
-        // If its write fails, the Python driver resends even the requests whose responses it has yet to read.
-        if (drain == null
-                || pendingRequests.getCount() > 0
-                || session.getDriver().isPython()) {
-            processor.getResponseTracker().recordAbort(session);
-        }
+        processor.recordClose(session, drain != null && pendingRequests.getCount() == 0);
         reader.close();
     }
 
@@ -184,7 +180,8 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
     private void processFrame(int streamId, ByteBuf bytes, Session.Snapshot arrival) {
         try {
             RequestFrame frame = Frames.decode(bytes, handshake.usesCompression(), getMaxBodyLength());
-            if (frame.message() instanceof Prepare && handshake.isJavaDriver()) {
+            if (frame.message() instanceof Prepare
+                    && session.getDriver().has(DriverTrait.FAILS_ON_UNAVAILABLE_PREPARE)) {
                 javaDriverPrepareFilter.addPrepare(streamId);
             }
             Message response = handshake.answer(frame.message());
@@ -280,7 +277,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
         loop.execute(() -> {
             if (drain == null) {
                 drain = new ConnectionDrain(
-                        handshake.isJavaDriver() && !isControlConnection(),
+                        session.getDriver().has(DriverTrait.PREFERS_IDLE_REPLICA) && !isControlConnection(),
                         channel.eventLoop(),
                         (streamId, error) -> respond(streamId, processor.toError(error), List.of()),
                         this::scheduleFlush);
@@ -300,7 +297,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
     private boolean isRefusedBySlowStart(RequestFrame frame) {
         return admission.isLimited()
                 && drain == null
-                && handshake.skipsBootstrappingNodes()
+                && session.getDriver().has(DriverTrait.SKIPS_BOOTSTRAPPING_NODES)
                 && frame.findPreparedId() != null
                 && !admission.tryAdmit(pendingRequests.getCount());
     }
@@ -312,15 +309,16 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
     /** Makes the Java driver learn the topology from another node. Its control connection carries no other requests. */
     void drainIfControlConnection() {
         loop.execute(() -> {
-            if (handshake.isJavaDriver() && isControlConnection()) {
+            if (session.getDriver().has(DriverTrait.IGNORES_TOKEN_CHANGES) && isControlConnection()) {
                 drain();
             }
         });
     }
 
     private void writeEvent(Event event) {
-        JavaDriverEventFilter.Action action =
-                handshake.isJavaDriver() ? javaDriverEventFilter.filter(event) : JavaDriverEventFilter.Action.SEND;
+        JavaDriverEventFilter.Action action = session.getDriver().has(DriverTrait.IGNORES_TOKEN_CHANGES)
+                ? javaDriverEventFilter.filter(event)
+                : JavaDriverEventFilter.Action.SEND;
         if (action == JavaDriverEventFilter.Action.DISCARD) {
             return;
         }
@@ -351,7 +349,9 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
      * engine instead, which refuses them in time. Other drivers wait for 10 s or more. See journal/large-writes.md.
      */
     private int getMaxPendingBytes() {
-        return handshake.isJavaDriver() ? limits.maxLargeRequestBytes() / 2 : limits.maxRequestBytes();
+        return session.getDriver().has(DriverTrait.HAS_SHORT_TIMEOUT)
+                ? limits.maxLargeRequestBytes() / 2
+                : limits.maxRequestBytes();
     }
 
     private boolean canTakeRequest() {

@@ -23,7 +23,7 @@ final class ConnectionDrain {
         FINISHED
     }
 
-    private final boolean isJavaDriver;
+    private final boolean prefersIdleReplica;
     private final ScheduledExecutorService loop;
     private final BiConsumer<Integer, CqlException> responder;
     private final Runnable onRelease;
@@ -35,11 +35,11 @@ final class ConnectionDrain {
      * @param onRelease runs after the held refusals, and must lead to another {@link #tryFinish}
      */
     ConnectionDrain(
-            boolean isJavaDriver,
+            boolean prefersIdleReplica,
             ScheduledExecutorService loop,
             BiConsumer<Integer, CqlException> responder,
             Runnable onRelease) {
-        this.isJavaDriver = isJavaDriver;
+        this.prefersIdleReplica = prefersIdleReplica;
         this.loop = loop;
         this.responder = responder;
         this.onRelease = onRelease;
@@ -50,7 +50,7 @@ final class ConnectionDrain {
      * requests in flight, so prompt refusals attract it, and it is first diverted by held ones.
      */
     boolean tryFinish() {
-        if (isJavaDriver && phase == Phase.AWAITING_RESPONSES) {
+        if (prefersIdleReplica && phase == Phase.AWAITING_RESPONSES) {
             phase = Phase.HOLDING;
             var _ = loop.schedule(this::releaseRefusals, HOLD_MILLIS, TimeUnit.MILLISECONDS);
         }

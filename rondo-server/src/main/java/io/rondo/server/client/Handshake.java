@@ -9,7 +9,7 @@ import com.datastax.oss.protocol.internal.response.Authenticate;
 import com.datastax.oss.protocol.internal.response.Ready;
 import com.datastax.oss.protocol.internal.response.Supported;
 import io.rondo.cql.CqlException;
-import io.rondo.cql.request.Driver;
+import io.rondo.cql.driver.Driver;
 import io.rondo.cql.request.Session;
 import io.rondo.cql.system.SystemSchema;
 import java.util.HashSet;
@@ -42,8 +42,6 @@ final class Handshake {
     private boolean isStarted;
     private boolean hasAskedForOptions;
     private boolean usesCompression;
-    private boolean isJavaDriver;
-    private boolean skipsBootstrappingNodes;
 
     Handshake(boolean requiresLogin, Session session, String clientAddress) {
         this.clientAddress = clientAddress;
@@ -75,15 +73,6 @@ final class Handshake {
         return usesCompression;
     }
 
-    boolean isJavaDriver() {
-        return isJavaDriver;
-    }
-
-    /** Whether the driver is known to send a request to the next node after {@code IsBootstrapping}. */
-    boolean skipsBootstrappingNodes() {
-        return skipsBootstrappingNodes;
-    }
-
     boolean isRegisteredFor(String eventType) {
         return eventTypes.contains(eventType);
     }
@@ -97,21 +86,9 @@ final class Handshake {
             throw CqlException.protocol("Unsupported compression algorithm '" + compression + "'; use " + LZ4);
         }
         usesCompression = compression != null;
-        Driver driver =
-                new Driver(getDriverName(startup), startup.options.getOrDefault("CLIENT_ID", ""), clientAddress);
-        session.setDriver(driver);
-        isJavaDriver = driver.isJava();
-        skipsBootstrappingNodes = isJavaDriver || driver.isPython();
+        session.setDriver(Driver.identify(startup.options, hasAskedForOptions, clientAddress));
         isStarted = true;
         return requiresLogin ? new Authenticate(AUTHENTICATOR) : new Ready();
-    }
-
-    /** Early versions of gocql send no name. They ask for the supported CQL version, and then ignore it. */
-    private String getDriverName(Startup startup) {
-        String name = startup.options.getOrDefault("DRIVER_NAME", "");
-        boolean isGocql =
-                name.isEmpty() && hasAskedForOptions && "3.0.0".equals(startup.options.get(Startup.CQL_VERSION_KEY));
-        return isGocql ? "gocql" : name;
     }
 
     private Message register(Register register) {

@@ -15,6 +15,7 @@ import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import io.rondo.cql.resend.ResendGuard;
 import io.rondo.membership.ClusterReport;
 import io.rondo.membership.Membership;
 import io.rondo.protocol.api.Failure;
@@ -44,10 +45,16 @@ public final class NodeMetrics {
     private final Storage storage;
     private final Membership membership;
     private final ToLongFunction<Failure> refusalCounts;
+    private final ToLongFunction<ResendGuard.Event> resendEventCounts;
     private final PrometheusRegistry jvmRegistry = new PrometheusRegistry();
 
     public NodeMetrics(
-            List<LoopMetrics> loops, Storage storage, Membership membership, ToLongFunction<Failure> refusalCounts) {
+            List<LoopMetrics> loops,
+            Storage storage,
+            Membership membership,
+            ToLongFunction<Failure> refusalCounts,
+            ToLongFunction<ResendGuard.Event> resendEventCounts) {
+        this.resendEventCounts = resendEventCounts;
         this.refusalCounts = refusalCounts;
         this.loops = loops;
         this.storage = storage;
@@ -93,6 +100,15 @@ public final class NodeMetrics {
                         .build());
             }
         }
+        CounterSnapshot.Builder resendChecks = CounterSnapshot.builder()
+                .name("rondo_resend_checks")
+                .help("Steps that decide whether a write is a driver's copy, by event.");
+        for (ResendGuard.Event event : ResendGuard.Event.values()) {
+            resendChecks.dataPoint(CounterDataPointSnapshot.builder()
+                    .labels(Labels.of("event", toLowerCase(event)))
+                    .value((double) resendEventCounts.applyAsLong(event))
+                    .build());
+        }
         HistogramSnapshot.Builder latency = HistogramSnapshot.builder()
                 .name("rondo_request_duration_seconds")
                 .help("Time from routing a request to its answer.");
@@ -106,6 +122,7 @@ public final class NodeMetrics {
                 transactions.build(),
                 events.build(),
                 refusals.build(),
+                resendChecks.build(),
                 latency.build(),
                 createHistogram("rondo_batch_size", "Commands in a transaction.", LoopMetrics::getBatchSizes),
                 createHistogram(

@@ -1235,7 +1235,7 @@ class ResentWriteTest {
 
         CompletableFuture<ResponseStatus> status = node.loop.supply(() -> {
             delivery.run();
-            return node.processor.getResponseTracker().getStatus(origin);
+            return node.processor.fetchResponseStatus(origin).getNow(ResponseStatus.PENDING);
         });
 
         assertThat(status.get()).isEqualTo(ResponseStatus.PENDING);

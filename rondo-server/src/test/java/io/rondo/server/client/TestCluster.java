@@ -40,6 +40,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
@@ -270,11 +271,14 @@ final class TestCluster implements AutoCloseable {
         @Override
         public CompletableFuture<ResponseStatus> fetchResponseStatus(WriteOrigin origin) {
             if (timesOutNextResponseCheck.getAndSet(false)) {
-                return CompletableFuture.completedFuture(ResponseStatus.POSSIBLY_LOST);
+                return CompletableFuture.completedFuture(ResponseStatus.UNREACHABLE);
             }
             TestNode coordinator = nodes.get(origin.nodeId());
-            return coordinator.loop.supply(
-                    () -> coordinator.processor.getResponseTracker().getStatus(origin));
+            return coordinator
+                    .loop
+                    .supply(() -> coordinator.processor.fetchResponseStatus(origin))
+                    .thenCompose(status -> status)
+                    .completeOnTimeout(ResponseStatus.UNREACHABLE, 1, TimeUnit.SECONDS);
         }
 
         @Override

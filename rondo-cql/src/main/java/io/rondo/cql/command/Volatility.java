@@ -1,4 +1,0 @@
-package io.rondo.cql.command;
-
-/** What differs between the copies of a write because it calls a function such as {@code uuid()}. */
-public record Volatility(boolean hasGeneratedValue, boolean hasGeneratedToken) {}

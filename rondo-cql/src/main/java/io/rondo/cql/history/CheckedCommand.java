@@ -1,0 +1,145 @@
+package io.rondo.cql.history;
+
+import io.rondo.cql.bytes.Writers;
+import io.rondo.protocol.api.Command;
+import io.rondo.protocol.api.Workspace;
+import io.rondo.protocol.bytes.ByteReader;
+import io.rondo.protocol.bytes.ByteWriter;
+import io.rondo.protocol.row.Span;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+
+/** Runs a write and adds it to the {@link WriteHistory}, unless a {@link Suspicion} stops it. Its result may be a {@link Finding}. */
+public final class CheckedCommand implements Command {
+    public static final int TAG = 22;
+
+    /** The head and the tail. */
+    private static final int READS_PER_HISTORY = 2;
+
+    private final CheckableWrite write;
+    private final WriteIdentity identity;
+    private final Waiver waiver;
+    private final byte[] encoded;
+
+    /** Those of the write, those of the deleted rows, and last those of the histories. */
+    private final List<Span> reads;
+
+    private final int rowReadCount;
+
+    private CheckedCommand(CheckableWrite write, WriteIdentity identity, Waiver waiver, byte[] encoded) {
+        this.write = write;
+        this.identity = identity;
+        this.waiver = waiver;
+        this.encoded = encoded;
+        List<Span> writeReads = write.getCommand().getReads();
+        reads = new ArrayList<>(writeReads.size() + READS_PER_HISTORY);
+        for (int index = 0; index < writeReads.size(); index++) {
+            reads.add(writeReads.get(index));
+        }
+        if (waiver.readsDeletedRows() && !write.hasConditions()) {
+            reads.addAll(write.getDeletedSpans());
+        }
+        rowReadCount = reads.size();
+        for (int index = 0; index < getHistoryCount(); index++) {
+            byte[] headKey = WriteHistory.createHeadKey(getTokens()[index]);
+            reads.add(Span.ofKey(headKey));
+            reads.add(Span.ofKey(WriteHistory.createTailKey(headKey)));
+        }
+    }
+
+    public static CheckedCommand create(CheckableWrite write, WriteIdentity identity, Waiver waiver) {
+        ByteWriter writer = Writers.takeScratch().writeByte(TAG);
+        identity.write(writer);
+        waiver.write(writer);
+        return new CheckedCommand(
+                write,
+                identity,
+                waiver,
+                Writers.releaseToArray(writer.writeRaw(write.getCommand().encode())));
+    }
+
+    /** Continues after the tag of {@code encoded}. */
+    public static CheckedCommand read(
+            ByteReader reader, byte[] encoded, Function<byte[], CheckableWrite> writeDecoder) {
+        WriteIdentity identity = WriteIdentity.read(reader);
+        Waiver waiver = Waiver.read(reader);
+        return new CheckedCommand(writeDecoder.apply(reader.readRaw(reader.getRemaining())), identity, waiver, encoded);
+    }
+
+    public CheckableWrite getWrite() {
+        return write;
+    }
+
+    WriteIdentity getIdentity() {
+        return identity;
+    }
+
+    Waiver getWaiver() {
+        return waiver;
+    }
+
+    /** The number of leading {@link #getReads} that are on tables. */
+    int getRowReadCount() {
+        return rowReadCount;
+    }
+
+    /** The first token has the history. If a token is generated, it is unknown which one all copies share, so each has it. */
+    int getHistoryCount() {
+        return identity.hasGeneratedToken() ? getTokens().length : 1;
+    }
+
+    WriteHistory loadHistory(int historyIndex, Workspace workspace, long nowMicros) {
+        int readIndex = rowReadCount + READS_PER_HISTORY * historyIndex;
+        return new WriteHistory(
+                workspace,
+                reads.get(readIndex).start(),
+                reads.get(readIndex + 1).start(),
+                nowMicros);
+    }
+
+    @Override
+    public byte[] execute(Workspace workspace, long timestampMicros) {
+        return new CopyCheck(this, workspace, timestampMicros).executeWrite();
+    }
+
+    @Override
+    public List<Span> getReads() {
+        return reads;
+    }
+
+    @Override
+    public byte[] encode() {
+        return encoded;
+    }
+
+    @Override
+    public long[] getTokens() {
+        return write.getCommand().getTokens();
+    }
+
+    @Override
+    public long getSchemaVersion() {
+        return write.getCommand().getSchemaVersion();
+    }
+
+    @Override
+    public boolean startsTtl() {
+        return write.getCommand().startsTtl();
+    }
+
+    @Override
+    public boolean addsData() {
+        return write.getCommand().addsData();
+    }
+
+    @Override
+    public long getMaxInputBytes() {
+        return write.getCommand().getMaxInputBytes();
+    }
+
+    @Override
+    public byte[] getOversizedResult() {
+        return write.getCommand().getOversizedResult();
+    }
+}

@@ -1,0 +1,85 @@
+package io.rondo.cql.history;
+
+import io.rondo.cql.bytes.Writers;
+import io.rondo.protocol.bytes.ByteReader;
+import io.rondo.protocol.bytes.ByteWriter;
+import org.jspecify.annotations.Nullable;
+
+/** A result of a {@link CheckedCommand} on which the coordinator must act. Any other result is that of the write. */
+public sealed interface Finding {
+    int NO_STATE = 0;
+
+    /** No result of a write starts with this byte or the three after it. */
+    int FIRST_TAG = 0x68;
+
+    /** The conditions of the write held, and it is the entry {@code sequence} of the history. */
+    record ConditionHeld(int sequence, byte[] result) implements Finding {}
+
+    /** A condition failed, after those of the equal write {@code winner} held. */
+    record ConditionFailed(HistoryEntry winner, long commitMicros, byte[] result) implements Finding {}
+
+    /**
+     * The write has not run.
+     *
+     * @param suspicions the mask of those that were not waived
+     * @param entry the last equal write, or null for {@link Suspicion#FORGOTTEN}
+     * @param isEntryLast whether the history has no entry after that one
+     * @param state a hash of the rows and of {@code entry}
+     * @param maxDriverTimestamp the highest one with which the clock of the write has changed its rows, or that of the write
+     */
+    record Suspected(
+            int suspicions,
+            @Nullable HistoryEntry entry,
+            boolean isEntryLast,
+            int state,
+            long maxDriverTimestamp,
+            long commitMicros)
+            implements Finding {}
+
+    /** The write has not run, because the check needs {@link Waiver#readsDeletedRows}. */
+    record DeletedRowsUnread() implements Finding {}
+
+    /** Null if {@code result} is that of the write. */
+    static @Nullable Finding decode(byte[] result) {
+        if (result[0] < FIRST_TAG) {
+            return null;
+        }
+        ByteReader reader = new ByteReader(result);
+        return switch (reader.readByte() - FIRST_TAG) {
+            case 0 -> new ConditionHeld(reader.readInt(), reader.readBytes());
+            case 1 -> new ConditionFailed(HistoryEntry.read(reader), reader.readLong(), reader.readBytes());
+            case 2 ->
+                new Suspected(
+                        reader.readVarint(),
+                        reader.readNullable(HistoryEntry::read),
+                        reader.readBoolean(),
+                        reader.readInt(),
+                        reader.readLong(),
+                        reader.readLong());
+            case 3 -> new DeletedRowsUnread();
+            default -> null;
+        };
+    }
+
+    default byte[] encode() {
+        ByteWriter writer = Writers.takeScratch();
+        switch (this) {
+            case ConditionHeld held ->
+                writer.writeByte(FIRST_TAG).writeInt(held.sequence).writeBytes(held.result);
+            case ConditionFailed failed -> {
+                failed.winner.write(writer.writeByte(FIRST_TAG + 1));
+                writer.writeLong(failed.commitMicros).writeBytes(failed.result);
+            }
+            case Suspected suspected ->
+                writer.writeByte(FIRST_TAG + 2)
+                        .writeVarint(suspected.suspicions)
+                        .writeNullable(suspected.entry, (output, entry) -> entry.write(output))
+                        .writeBoolean(suspected.isEntryLast)
+                        .writeInt(suspected.state)
+                        .writeLong(suspected.maxDriverTimestamp)
+                        .writeLong(suspected.commitMicros);
+            case DeletedRowsUnread _ -> writer.writeByte(FIRST_TAG + 3);
+        }
+        return Writers.releaseToArray(writer);
+    }
+}

@@ -1,0 +1,284 @@
+package io.rondo.cql.resend;
+
+import static io.rondo.cql.history.Suspicion.DUPLICATE;
+import static io.rondo.cql.history.Suspicion.FORGOTTEN;
+import static io.rondo.cql.history.Suspicion.GENERATED_KEY;
+import static io.rondo.cql.history.Suspicion.LATE;
+import static io.rondo.cql.history.Suspicion.LATE_AND_OVERTAKEN;
+import static io.rondo.cql.history.Suspicion.OVERTAKEN;
+import static io.rondo.cql.history.Suspicion.RECENTLY_REPEATED;
+import static io.rondo.cql.history.Suspicion.REPEATED;
+
+import io.rondo.cql.driver.DriverTrait;
+import io.rondo.cql.history.CheckableWrite;
+import io.rondo.cql.history.CheckedCommand;
+import io.rondo.cql.history.CoordinatorId;
+import io.rondo.cql.history.Finding;
+import io.rondo.cql.history.HistoryEntry;
+import io.rondo.cql.history.Suspicion;
+import io.rondo.cql.history.Waiver;
+import io.rondo.cql.history.WriteIdentity;
+import io.rondo.cql.resend.RepeatHints.Hint;
+import io.rondo.cql.resend.RetryPermits.Retry;
+import io.rondo.cql.resend.WitnessTable.State;
+import io.rondo.protocol.api.Callback;
+import io.rondo.protocol.api.Failure;
+import io.rondo.protocol.api.WriteOrigin.ResponseStatus;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Submits a write as a {@link CheckedCommand}, and resolves each {@link Finding}: by a witness, by a challenge, or with an error. */
+final class CheckedSubmission implements Callback<byte[]> {
+    /** A witness resolves these. */
+    private static final int RESPONSE_SUSPICIONS = REPEATED.getMask() | RECENTLY_REPEATED.getMask();
+
+    /** On a busy row every retry is overtaken again, so it runs after this many challenges. */
+    private static final int MAX_CHALLENGE_COUNT = 3;
+
+    /** The same for a retry that appears to have stalled, as each one does if the client's clock stands still. */
+    private static final int MAX_STALLED_CHALLENGE_COUNT = 8;
+
+    private final GuardedWrite frame;
+    private final CheckableWrite write;
+    private final WriteIdentity identity;
+    private final Callback<byte[]> callback;
+    private int waivedSuspicions;
+    private List<CoordinatorId> clearedCoordinators = List.of();
+    private boolean readsDeletedRows;
+
+    /** Whether the application has sent equal writes at once. Some response is then always pending, so no witness is asked. */
+    private boolean isSentConcurrently;
+
+    CheckedSubmission(GuardedWrite frame, CheckableWrite write, WriteIdentity identity, Callback<byte[]> callback) {
+        this.frame = frame;
+        this.write = write;
+        this.identity = identity;
+        this.callback = callback;
+    }
+
+    void start() {
+        Hint hint = null;
+        if (identity.contentFingerprint() != WriteIdentity.NO_FINGERPRINT && !isGuardedByCondition()) {
+            hint = frame.guard.hints.findHint(frame.fingerprint, frame.arrivalMicros);
+            detectConcurrency(hint);
+        }
+        waivedSuspicions = getInitialWaivers();
+        readsDeletedRows = hint != null || frame.retry != null;
+        if (hint == null || frame.retry != null) {
+            submitCommand();
+        } else {
+            resolveHint(hint);
+        }
+    }
+
+    private void detectConcurrency(@Nullable Hint hint) {
+        // A stalled connection also delivers equal writes together: the abandoned copies of successive requests.
+        boolean hasConcurrentWrite = frame.record.hasConcurrentEqualWrite() && !frame.isStalled();
+        if (hint != null && hasConcurrentWrite) {
+            frame.guard.hints.markConcurrent(hint, frame.arrivalMicros);
+        }
+        isSentConcurrently = hasConcurrentWrite
+                || (hint != null && frame.arrivalMicros < hint.concurrentUntilMicros() && !frame.isStalled());
+    }
+
+    private int getInitialWaivers() {
+        int waivers = REPEATED.getMaskIf(!frame.mayBeRenewedResend());
+        if (isGuardedByCondition()) {
+            waivers |= RESPONSE_SUSPICIONS;
+        }
+        if (isSentConcurrently) {
+            waivers |= RECENTLY_REPEATED.getMask() | GENERATED_KEY.getMask();
+        }
+        if (frame.isRetriedIfAbandoned()) {
+            waivers |= GENERATED_KEY.getMask() | LATE.getMask() | OVERTAKEN.getMask();
+        }
+        if (frame.driverTimestamp == frame.channel.refusedTimestamp) {
+            waivers |= DUPLICATE.getMask() | FORGOTTEN.getMask() | LATE_AND_OVERTAKEN.getMask();
+        }
+        Retry retry = frame.retry;
+        if (retry == null) {
+            return waivers;
+        }
+        return waivers
+                | RESPONSE_SUSPICIONS
+                | FORGOTTEN.getMask()
+                | DUPLICATE.getMaskIf(write.updatesCounter())
+                | (retry.isPlausible() ? GENERATED_KEY.getMask() | LATE.getMask() : Suspicion.NONE)
+                | OVERTAKEN.getMaskIf(
+                        retry.challengeCount() >= MAX_CHALLENGE_COUNT || (retry.isPlausible() && !canChallengeAgain()))
+                | LATE_AND_OVERTAKEN.getMaskIf(retry.challengeCount() >= MAX_STALLED_CHALLENGE_COUNT);
+    }
+
+    private boolean canChallengeAgain() {
+        return frame.request.isPrepared() || frame.has(DriverTrait.RETRIES_ONLY_UNPREPARED);
+    }
+
+    /** Such a write has an effect again only after another one has restored its condition. */
+    private boolean isGuardedByCondition() {
+        return write.hasConditions() && write.isIdempotent();
+    }
+
+    private void submitCommand() {
+        frame.record.setState(State.SUBMITTED);
+        Waiver waiver = new Waiver(
+                waivedSuspicions,
+                clearedCoordinators,
+                frame.retry == null ? Finding.NO_STATE : frame.retry.challengedState(),
+                frame.hasClockTimestamp(),
+                readsDeletedRows);
+        frame.request.submit(CheckedCommand.create(write, identity, waiver), this);
+    }
+
+    @Override
+    public void onSuccess(byte[] result) {
+        switch (Finding.decode(result)) {
+            case null -> passResult(result);
+            case Finding.ConditionHeld held -> {
+                frame.record.markWinner(held.sequence());
+                passResult(held.result());
+            }
+            case Finding.ConditionFailed failed -> {
+                frame.record.setState(State.NOT_APPLIED);
+                FailedCondition.report(frame, failed, callback);
+            }
+            case Finding.DeletedRowsUnread _ -> {
+                readsDeletedRows = true;
+                submitCommand();
+            }
+            case Finding.Suspected finding -> {
+                frame.record.setState(State.UNSUBMITTED);
+                frame.guard.countEvent(ResendGuard.Event.SUSPECTED);
+                resolveFinding(finding);
+            }
+        }
+    }
+
+    @Override
+    public void onFailure(Failure failure) {
+        frame.record.setState(failure == Failure.TIMEOUT ? State.APPLIED : State.UNSUBMITTED);
+        callback.onFailure(failure);
+    }
+
+    private void passResult(byte[] result) {
+        frame.record.setState(write.isApplied(result) ? State.APPLIED : State.NOT_APPLIED);
+        callback.onSuccess(result);
+    }
+
+    /** Does what the history would demand, without the transaction that would find that out. */
+    private void resolveHint(Hint hint) {
+        int suspicions = (RESPONSE_SUSPICIONS | GENERATED_KEY.getMaskIf(hint.hasGeneratedKey())) & ~waivedSuspicions;
+        askWitnesses(hint.witnesses(), isSentConcurrently, status -> {
+            if (status == ResponseStatus.UNREACHABLE) {
+                frame.guard.hints.removeHint(hint);
+                submitCommand();
+            } else {
+                resolveSuspicions(suspicions, null, hint.witnesses(), status);
+            }
+        });
+    }
+
+    private void resolveFinding(Finding.Suspected finding) {
+        HistoryEntry entry = finding.entry();
+        if (entry == null) {
+            resolveForgotten(finding);
+            return;
+        }
+        List<CoordinatorId> witnesses = List.of(entry.coordinator());
+        if (DUPLICATE.isIn(finding.suspicions())) {
+            // The error must not overtake the response to the first copy.
+            askWitnesses(witnesses, false, status -> resolveDuplicate(finding, status));
+            return;
+        }
+        boolean isRecent = entry.isRecent(finding.commitMicros());
+        if (isRecent && !isGuardedByCondition()) {
+            frame.guard.hints.addWitness(
+                    frame.fingerprint,
+                    entry.coordinator(),
+                    GENERATED_KEY.isIn(finding.suspicions()),
+                    frame.getNowMicros());
+        }
+        askWitnesses(witnesses, isSentConcurrently || !(isRecent || frame.mayBeRenewedResend()), status -> {
+            if (status == ResponseStatus.UNREACHABLE && isRecent) {
+                // The driver may still wait for that write, and would then retry this one after a challenge.
+                frame.refuse("an equal write has just run through node "
+                        + entry.coordinator().nodeId() + ", which does not respond");
+            } else {
+                resolveSuspicions(finding.suspicions(), finding, witnesses, status);
+            }
+        });
+    }
+
+    private void askWitnesses(List<CoordinatorId> witnesses, boolean isSkipped, Consumer<ResponseStatus> action) {
+        if (isSkipped) {
+            action.accept(ResponseStatus.SENT);
+        } else {
+            WitnessQuery query = new WitnessQuery.EqualWrites(frame.fingerprint, frame.driverTimestamp);
+            frame.request.continueAfter(frame.guard.witnesses.fetchStatus(witnesses, query, frame.channel), action);
+        }
+    }
+
+    private void resolveForgotten(Finding.Suspected finding) {
+        if (frame.isRetriedIfAbandoned() && frame.isStalled()) {
+            frame.refuse("it was delayed for longer than its partition remembers the copies that a driver sends");
+        } else {
+            frame.challengeFirstAttempt(finding);
+        }
+    }
+
+    private void resolveDuplicate(Finding.Suspected finding, ResponseStatus status) {
+        // Two processes without a client ID can update a busy counter in the same microsecond. No driver speculates on
+        // a counter.
+        if (write.updatesCounter() && !finding.isEntryLast() && status.isSent() && !frame.isStalled()) {
+            frame.challengeFirstAttempt(finding);
+        } else {
+            frame.refuseDuplicate();
+        }
+    }
+
+    /**
+     * Challenges the write, or submits it with what is now known.
+     *
+     * @param finding null if the suspicions come from a hint
+     * @param status the reply of {@code witnesses}
+     */
+    private void resolveSuspicions(
+            int suspicions, Finding.@Nullable Suspected finding, List<CoordinatorId> witnesses, ResponseStatus status) {
+        if (frame.channel.isClosed) {
+            frame.refuse("its connection has closed");
+        } else if (frame.retry == null && mayBeResend(status)) {
+            frame.challengeFirstAttempt(finding);
+        } else if ((suspicions & ~RESPONSE_SUSPICIONS) != Suspicion.NONE) {
+            if (frame.isRetriedIfAbandoned() || !frame.tryChallenge(finding)) {
+                submitUnlessStalled();
+            }
+        } else {
+            clearedCoordinators = Stream.concat(clearedCoordinators.stream(), witnesses.stream())
+                    .toList();
+            if (clearedCoordinators.size() > RepeatHints.MAX_WITNESS_COUNT) {
+                waivedSuspicions |= RESPONSE_SUSPICIONS;
+            }
+            submitCommand();
+        }
+    }
+
+    /** No driver resends a conditional write by default, so only a known fault makes one suspect. */
+    private boolean mayBeResend(ResponseStatus status) {
+        if (!frame.mayBeRenewedResend()) {
+            return false;
+        }
+        return !frame.has(DriverTrait.REUSES_STREAM_IDS)
+                || (isGuardedByCondition() ? !status.isSent() : status != ResponseStatus.RECEIVED);
+    }
+
+    /** No further challenge is possible. An error would fail writes that merely compete for a row. */
+    private void submitUnlessStalled() {
+        if (frame.isStalled()) {
+            frame.refuse("it was delayed, an equal write has run, and its rows have changed since");
+        } else {
+            waivedSuspicions |= OVERTAKEN.isIn(waivedSuspicions) ? LATE_AND_OVERTAKEN.getMask() : OVERTAKEN.getMask();
+            submitCommand();
+        }
+    }
+}

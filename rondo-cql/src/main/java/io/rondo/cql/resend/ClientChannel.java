@@ -1,0 +1,101 @@
+package io.rondo.cql.resend;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.rondo.cql.Murmur3Partitioner;
+import io.rondo.cql.driver.Driver;
+import io.rondo.cql.history.WriteHistory;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** What the frames of one client connection reveal about its driver. Thread-safe, unless a method names the connection's thread. */
+public final class ClientChannel {
+    final Driver driver;
+
+    /** Equal on the connections of one driver instance, or of one driver and host if it sends no client ID. */
+    final int clockId;
+
+    final DelayEstimator delays = new DelayEstimator();
+    final StreamReuse streams = new StreamReuse();
+    final AtomicInteger preparationCount = new AtomicInteger();
+
+    /** The applied writes whose responses the driver has not acknowledged, oldest first. Only the connection's thread uses it. */
+    final Queue<WitnessTable.WriteRecord> unacknowledgedWrites = new ArrayDeque<>(0);
+
+    /** The driver timestamp of the last write that got a final error. A write that has it again is the application's new attempt. */
+    volatile long refusedTimestamp = Long.MIN_VALUE;
+
+    /** Until a write has been answered, all that {@link #delays} has seen may have been delayed together. */
+    volatile boolean hasAnsweredWrite;
+
+    volatile boolean isClosed;
+
+    private final long clientIdHash;
+    private final LongArrayList unpreparedBatches = new LongArrayList();
+    private volatile long lastFrameMicros;
+    private volatile long lastSilenceEndMicros;
+
+    public ClientChannel(Driver driver) {
+        this.driver = driver;
+        clientIdHash = hashText(driver.clientId());
+        clockId =
+                (int) (driver.clientId().isEmpty() ? hashText(driver.family() + driver.clientAddress()) : clientIdHash);
+    }
+
+    static long hashText(String text) {
+        return Murmur3Partitioner.getToken(text.getBytes(UTF_8));
+    }
+
+    long getClientIdHash() {
+        return clientIdHash;
+    }
+
+    /** Call on the connection's thread for each request. */
+    public void recordFrame(int streamId, long nowMicros) {
+        if (nowMicros - lastFrameMicros > WriteHistory.LATE_MICROS) {
+            lastSilenceEndMicros = nowMicros;
+        }
+        lastFrameMicros = nowMicros;
+        streams.recordFrame(streamId);
+        while (!unacknowledgedWrites.isEmpty()
+                && (unacknowledgedWrites.element().isReceived()
+                        || unacknowledgedWrites.size() > StreamReuse.MAX_STREAM_COUNT)) {
+            unacknowledgedWrites.remove().remove();
+        }
+    }
+
+    public void recordPreparation() {
+        preparationCount.incrementAndGet();
+    }
+
+    synchronized void addUnpreparedBatch(long fingerprint) {
+        if (unpreparedBatches.size() == StreamReuse.MAX_STREAM_COUNT) {
+            unpreparedBatches.removeLong(0);
+        }
+        unpreparedBatches.add(fingerprint);
+    }
+
+    /** Whether a batch with {@code fingerprint} has been answered with {@code UNPREPARED}, and has not been sent again before. */
+    synchronized boolean takeUnpreparedBatch(long fingerprint) {
+        return unpreparedBatches.rem(fingerprint);
+    }
+
+    public Driver getDriver() {
+        return driver;
+    }
+
+    public boolean isClosed() {
+        return isClosed;
+    }
+
+    public boolean hasFrameAfter(long micros) {
+        return lastFrameMicros > micros;
+    }
+
+    /** Whether the connection has delivered nothing for a while since {@code startMicros}, as in a stall. A wrong clock does not cause that. */
+    boolean wasSilentSince(long startMicros, long nowMicros) {
+        return lastSilenceEndMicros >= startMicros || nowMicros - lastFrameMicros > WriteHistory.LATE_MICROS;
+    }
+}

@@ -1,0 +1,268 @@
+package io.rondo.cql.resend;
+
+import static io.rondo.cql.history.WriteIdentity.NO_FINGERPRINT;
+
+import io.rondo.cql.CqlException;
+import io.rondo.cql.driver.DriverTrait;
+import io.rondo.cql.history.CheckableWrite;
+import io.rondo.cql.history.Finding;
+import io.rondo.cql.history.Volatility;
+import io.rondo.cql.history.WriteHistory;
+import io.rondo.cql.history.WriteIdentity;
+import io.rondo.cql.resend.ResendGuard.Event;
+import io.rondo.cql.resend.RetryPermits.Retry;
+import io.rondo.protocol.api.Callback;
+import io.rondo.protocol.api.Command;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The frame of a write without a request ID, which may be one of several copies that a driver has sent. It knows what the connection
+ * shows about the frame, and sends the challenges. {@link CheckedSubmission} decides which are needed.
+ */
+public final class GuardedWrite {
+    private static final String REQUEST_ID_ADVICE = "A request ID avoids this error";
+
+    final ResendGuard guard;
+    final ClientChannel channel;
+    final ClientRequest request;
+    final long driverTimestamp;
+
+    /** The content fingerprint if the write has one, and otherwise the exact one. */
+    final long fingerprint;
+
+    final WitnessTable.WriteRecord record;
+    final @Nullable Retry retry;
+
+    private final long exactFingerprint;
+    final long arrivalMicros;
+    private final long arrivalDelayMicros;
+
+    /** What the client's clock adds to {@link #arrivalDelayMicros}, if the connection is too new to measure a delay. */
+    private final long assumedDelayMicros;
+
+    private final boolean followsUnpreparedBatch;
+
+    public GuardedWrite(ResendGuard guard, ClientChannel channel, ClientRequest request, long driverTimestamp) {
+        this.guard = guard;
+        this.channel = channel;
+        this.request = request;
+        this.driverTimestamp = driverTimestamp;
+        exactFingerprint =
+                has(DriverTrait.KEEPS_TIMESTAMP) ? hashExactWrite(channel, request, driverTimestamp) : NO_FINGERPRINT;
+        boolean isRenewedBatch = isRenewedAfterUnprepared(channel, request);
+        fingerprint =
+                has(DriverTrait.RENEWS_TIMESTAMP) || isRenewedBatch ? hashContent(channel, request) : exactFingerprint;
+        followsUnpreparedBatch = isRenewedBatch && channel.takeUnpreparedBatch(fingerprint);
+        arrivalMicros = getNowMicros();
+        arrivalDelayMicros = channel.delays.recordWrite(driverTimestamp, arrivalMicros);
+        assumedDelayMicros = channel.hasAnsweredWrite
+                ? 0
+                : Math.max(
+                        0,
+                        DelayEstimator.getOffsetMicros(driverTimestamp, guard.clock.getCalendarMicros())
+                                - arrivalDelayMicros);
+        retry = guard.permits.usePermit(fingerprint, channel, driverTimestamp, arrivalMicros);
+        record = guard.witnessTable.addRecord(fingerprint, channel);
+    }
+
+    /** Call if {@code request} gets {@code UNPREPARED} before it has become a guarded write. */
+    public static void recordUnprepared(ClientChannel channel, ClientRequest request) {
+        if (isRenewedAfterUnprepared(channel, request)) {
+            channel.addUnpreparedBatch(hashContent(channel, request));
+        }
+    }
+
+    /** Runs {@code write} unless it may be a copy. {@code callback} gets its result, or the request fails. */
+    public void submit(CheckableWrite write, Volatility volatility, Callback<byte[]> callback) {
+        new CheckedSubmission(this, write, createIdentity(volatility), callback).start();
+    }
+
+    public WriteIdentity createIdentity(Volatility volatility) {
+        return new WriteIdentity(
+                exactFingerprint,
+                fingerprint == exactFingerprint ? NO_FINGERPRINT : fingerprint,
+                channel.clockId,
+                driverTimestamp,
+                guard.clock.getClusterMicros() - getAgeMicros() - assumedDelayMicros,
+                guard.localId,
+                volatility.hasGeneratedValue(),
+                volatility.hasGeneratedToken());
+    }
+
+    /** Submits a command that has another protection than the history's. */
+    public void submitUnchecked(Command command, Callback<byte[]> callback) {
+        record.setState(WitnessTable.State.APPLIED);
+        request.submit(command, callback);
+    }
+
+    public long getDriverTimestamp() {
+        return driverTimestamp;
+    }
+
+    public ClientChannel getChannel() {
+        return channel;
+    }
+
+    public ClientRequest getRequest() {
+        return request;
+    }
+
+    /** The number of challenges after which the driver has evidently sent this write again. */
+    public int getChallengeCount() {
+        return retry == null ? 0 : retry.challengeCount();
+    }
+
+    /** Whether the write has been sent again with the timestamp for which it got an error, so that the application has set it. */
+    public boolean hasApplicationTimestamp() {
+        return driverTimestamp == channel.refusedTimestamp
+                || (retry != null
+                        && retry.isPlausible()
+                        && retry.hasSameTimestamp()
+                        && has(DriverTrait.RENEWS_TIMESTAMP));
+    }
+
+    /** Makes a driver that still waits send the write again. Returns false, and sends nothing, if it has used its only retry. */
+    public boolean tryChallenge(Finding.@Nullable Suspected finding) {
+        if (tryChallengeWithUnprepared(finding == null ? Finding.NO_STATE : finding.state())) {
+            return true;
+        }
+        boolean isFirstAttempt = retry == null || !retry.isPlausible();
+        if (isFirstAttempt) {
+            challengeFirstAttempt(finding);
+        }
+        return isFirstAttempt;
+    }
+
+    /** Call exactly once, on the connection's thread, when the response has been flushed. */
+    public void recordFlush(int streamId) {
+        if (!channel.hasAnsweredWrite) {
+            channel.hasAnsweredWrite = true;
+        }
+        record.recordFlush(streamId);
+    }
+
+    public boolean has(DriverTrait trait) {
+        return channel.driver.has(trait);
+    }
+
+    public long getNowMicros() {
+        return guard.clock.getMonotonicMicros();
+    }
+
+    /** Whether the write is late, and its connection or this node confirms that. */
+    public boolean isStalled() {
+        return getAgeMicros() > WriteHistory.LATE_MICROS
+                && channel.wasSilentSince(arrivalMicros - WriteHistory.LATE_MICROS, getNowMicros());
+    }
+
+    /** Whether the driver may have sent this write with a new timestamp, because the response to a copy did not arrive. */
+    boolean mayBeRenewedResend() {
+        return has(DriverTrait.RESENDS_WITH_NEW_TIMESTAMP) || followsUnpreparedBatch;
+    }
+
+    /** Whether a challenge cannot show that the driver still waits for this write. */
+    public boolean isRetriedIfAbandoned() {
+        return has(DriverTrait.RETRIES_ABANDONED_REQUEST)
+                || (has(DriverTrait.RETRIES_ABANDONED_BATCH) && request.isBatch());
+    }
+
+    /** Whether the timestamp comes from the clock of one known client. The application's own would not change in a retry. */
+    boolean hasClockTimestamp() {
+        return retry != null
+                && retry.isPlausible()
+                && retry.timestampStepMicros() > 0
+                && assumedDelayMicros == 0
+                && !channel.driver.clientId().isEmpty();
+    }
+
+    /**
+     * Sends {@code UNPREPARED}, after which a driver retries as often as needed, if it still waits. Returns false if it cannot be sent.
+     *
+     * @param state see {@link Retry#challengedState}
+     */
+    public boolean tryChallengeWithUnprepared(int state) {
+        CqlException error = request.reserveUnpreparedError();
+        if (error != null) {
+            addPermit(driverTimestamp, true, state);
+            fail(Event.UNPREPARED, error);
+        }
+        return error != null;
+    }
+
+    /**
+     * Sends a timeout, after which a driver retries only if it still waits and has not resent the request before.
+     *
+     * @param finding null if the write has been in no transaction
+     */
+    void challengeFirstAttempt(Finding.@Nullable Suspected finding) {
+        int state = finding == null ? Finding.NO_STATE : finding.state();
+        if (has(DriverTrait.RETRIES_ONLY_UNPREPARED) && tryChallengeWithUnprepared(state)) {
+            return;
+        }
+        // The retry is sent after the write that has overtaken this one, unless the application has set that one's
+        // timestamp.
+        boolean hasCredibleMark = finding != null
+                && finding.maxDriverTimestamp() - driverTimestamp <= getAgeMicros() + WriteHistory.LATE_MICROS;
+        addPermit(finding != null && hasCredibleMark ? finding.maxDriverTimestamp() : driverTimestamp, false, state);
+        fail(
+                Event.RETRYABLE_TIMEOUT,
+                new RetryException(
+                        "This write was not run, because it may be the driver's copy of one that has been applied. The default retry"
+                                + " policy sends a new write again. " + REQUEST_ID_ADVICE,
+                        has(DriverTrait.RETRIES_BATCH_LOG_TIMEOUT)));
+    }
+
+    /** Sends an error that no default policy retries. The application may repeat the write with the same timestamp. */
+    public void refuse(String reason) {
+        channel.refusedTimestamp = driverTimestamp;
+        fail(
+                Event.REFUSED,
+                CqlException.writeTimeout(
+                        "The outcome of this write is unknown, because " + reason + ". " + REQUEST_ID_ADVICE));
+    }
+
+    public void refuseDuplicate() {
+        refuse("one with the same statement, values and driver timestamp " + driverTimestamp + " has already run");
+    }
+
+    private void fail(Event event, CqlException error) {
+        guard.countEvent(event);
+        request.fail(error);
+    }
+
+    private void addPermit(long minRenewedTimestamp, boolean isUnprepared, int state) {
+        guard.permits.addPermit(
+                fingerprint,
+                new RetryPermits.Permit(
+                        channel,
+                        record,
+                        driverTimestamp,
+                        minRenewedTimestamp,
+                        channel.preparationCount.get() + (isUnprepared && request.isPrepared() ? 1 : 0),
+                        state,
+                        retry == null ? 1 : retry.challengeCount() + 1,
+                        isUnprepared && !has(DriverTrait.REUSES_STREAM_IDS)),
+                getNowMicros());
+    }
+
+    private long getAgeMicros() {
+        return arrivalDelayMicros + getNowMicros() - arrivalMicros;
+    }
+
+    private static boolean isRenewedAfterUnprepared(ClientChannel channel, ClientRequest request) {
+        return channel.driver.has(DriverTrait.RENEWS_BATCH_TIMESTAMP) && request.isBatch() && request.isPrepared();
+    }
+
+    private static long hashContent(ClientChannel channel, ClientRequest request) {
+        ContentHasher hasher = new ContentHasher(channel, true);
+        request.visitStatements(hasher);
+        return WriteIdentity.toFingerprint(hasher.getHash());
+    }
+
+    private static long hashExactWrite(ClientChannel channel, ClientRequest request, long driverTimestamp) {
+        ContentHasher hasher = new ContentHasher(channel, false);
+        request.visitStatements(hasher);
+        hasher.addLong(driverTimestamp);
+        return WriteIdentity.toFingerprint(hasher.getHash());
+    }
+}

@@ -1,0 +1,85 @@
+package io.rondo.cql.resend;
+
+import io.rondo.cql.driver.DriverTrait;
+import io.rondo.cql.history.CoordinatorId;
+import io.rondo.protocol.api.WriteOrigin;
+import io.rondo.protocol.api.WriteOrigin.ResponseStatus;
+import io.rondo.protocol.host.Clock;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The state that all of a node's {@link GuardedWrite}s share. It is only in memory. Thread-safe. */
+public final class ResendGuard {
+    /** What the check for copies has cost. */
+    public enum Event {
+        /** A transaction did not run a write, because the history suspected it. */
+        SUSPECTED,
+        /** Another node was asked about a response. */
+        WITNESS_QUERY,
+        /** A driver got {@code UNPREPARED}, in order to retry. */
+        UNPREPARED,
+        /** A driver got a timeout that it retries after a first attempt. */
+        RETRYABLE_TIMEOUT,
+        /** A write got an error that no default policy retries. */
+        REFUSED
+    }
+
+    private record ClosedChannel(ClientChannel channel, long closeMicros) {}
+
+    /** A driver resends as soon as it finds a connection closed, which can take as long as its heartbeat. */
+    private static final long CLOSED_RETENTION_MICROS = 60_000_000;
+
+    final Clock clock;
+    final CoordinatorId localId;
+    final WitnessTable witnessTable = new WitnessTable();
+    final Witnesses witnesses;
+    final RetryPermits permits = new RetryPermits();
+    final RepeatHints hints = new RepeatHints();
+
+    private final AtomicLongArray eventCounts = new AtomicLongArray(Event.values().length);
+    private final Queue<ClosedChannel> closedChannels = new ArrayDeque<>();
+
+    /** @param peers sends a query to another node's {@link #findResponseStatus} */
+    public ResendGuard(
+            Clock clock, CoordinatorId localId, Function<WriteOrigin, CompletableFuture<ResponseStatus>> peers) {
+        this.clock = clock;
+        this.localId = localId;
+        witnesses = new Witnesses(localId, witnessTable, origin -> {
+            countEvent(Event.WITNESS_QUERY);
+            return peers.apply(origin);
+        });
+    }
+
+    /** Answers the query of another node's guard. Null if {@code origin} is no such query. */
+    public @Nullable CompletableFuture<ResponseStatus> findResponseStatus(WriteOrigin origin) {
+        WitnessQuery query = WitnessQuery.decode(origin);
+        return query == null ? null : witnessTable.awaitStatus(query, null);
+    }
+
+    /** The unacknowledged responses of {@code channel} count as possibly lost from now on. */
+    public synchronized void recordClose(ClientChannel channel) {
+        long nowMicros = clock.getMonotonicMicros();
+        channel.isClosed = true;
+        if (channel.driver.has(DriverTrait.REUSES_STREAM_IDS)) {
+            closedChannels.add(new ClosedChannel(channel, nowMicros));
+        }
+        while (!closedChannels.isEmpty()
+                && nowMicros - closedChannels.element().closeMicros() > CLOSED_RETENTION_MICROS) {
+            Queue<WitnessTable.WriteRecord> records = closedChannels.remove().channel().unacknowledgedWrites;
+            records.forEach(WitnessTable.WriteRecord::remove);
+            records.clear();
+        }
+    }
+
+    public long getEventCount(Event event) {
+        return eventCounts.get(event.ordinal());
+    }
+
+    void countEvent(Event event) {
+        eventCounts.incrementAndGet(event.ordinal());
+    }
+}

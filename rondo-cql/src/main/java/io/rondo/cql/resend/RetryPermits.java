@@ -1,0 +1,149 @@
+package io.rondo.cql.resend;
+
+import io.rondo.cql.history.Finding;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Recognizes the retries of the writes that this node has challenged. A retry has no mark, so it is taken to be the next equal write.
+ * Thread-safe.
+ */
+final class RetryPermits {
+    /**
+     * A challenged write.
+     *
+     * @param record tells when the driver has handled the challenge
+     * @param minRenewedTimestamp a lower bound of the retry's timestamp, unless it keeps {@code driverTimestamp}
+     * @param minPreparationCount the retry follows so many preparations on {@code channel}
+     * @param state see {@link Retry#challengedState}
+     * @param challengeCount includes this challenge
+     * @param isSingleUse whether the retry can simply be challenged again if another write has used its permit
+     */
+    record Permit(
+            ClientChannel channel,
+            WitnessTable.WriteRecord record,
+            long driverTimestamp,
+            long minRenewedTimestamp,
+            int minPreparationCount,
+            int state,
+            int challengeCount,
+            boolean isSingleUse) {}
+
+    /**
+     * A write that may be a retry, and so would not be retried after another timeout.
+     *
+     * @param isPlausible false if it may just as well be a copy that the driver sent before it got the challenge
+     * @param timestampStepMicros by how much its driver timestamp exceeds that of the challenged write
+     * @param challengedState the {@link Finding.Suspected#state} of the last challenge, or {@link Finding#NO_STATE}
+     */
+    record Retry(boolean isPlausible, long timestampStepMicros, int challengedState, int challengeCount) {
+        boolean hasSameTimestamp() {
+            return timestampStepMicros == 0;
+        }
+    }
+
+    private static final class Slot {
+        final Permit permit;
+        final long expiryMicros;
+        boolean isUsed;
+
+        Slot(Permit permit, long expiryMicros) {
+            this.permit = permit;
+            this.expiryMicros = expiryMicros;
+        }
+    }
+
+    /** Exceeds the Java driver's timeout. A driver retries at once, unless it has abandoned the write. */
+    private static final long LIFETIME_MICROS = 5_000_000;
+
+    /** The timestamps of different threads can be so far out of order, if their clock has milliseconds only. */
+    private static final long TIMESTAMP_RESOLUTION_MICROS = 1000;
+
+    private static final Retry IMPLAUSIBLE_RETRY = new Retry(false, 0, Finding.NO_STATE, 0);
+
+    /** Each list is guarded by the map's lock of its key, and has the oldest permit first. */
+    private final Map<Long, List<Slot>> slotsByWrite = new ConcurrentHashMap<>();
+
+    private volatile long nextPurgeMicros;
+
+    void addPermit(long fingerprint, Permit permit, long nowMicros) {
+        if (nowMicros >= nextPurgeMicros) {
+            nextPurgeMicros = nowMicros + LIFETIME_MICROS / 10;
+            slotsByWrite
+                    .keySet()
+                    .forEach(key -> slotsByWrite.computeIfPresent(key, (_, slots) -> removeClosed(slots, nowMicros)));
+        }
+        slotsByWrite.compute(getKey(fingerprint, permit.channel()), (_, oldSlots) -> {
+            List<Slot> slots = oldSlots == null ? new ArrayList<>(2) : oldSlots;
+            if (slots.size() == StreamReuse.MAX_STREAM_COUNT) {
+                slots.removeFirst();
+            }
+            slots.add(new Slot(permit, nowMicros + LIFETIME_MICROS));
+            return slots;
+        });
+    }
+
+    /** Null if the write is no retry. */
+    @Nullable
+    Retry usePermit(long fingerprint, ClientChannel channel, long driverTimestamp, long nowMicros) {
+        if (slotsByWrite.isEmpty()) {
+            return null;
+        }
+        @Nullable Retry[] retry = {null};
+        slotsByWrite.computeIfPresent(getKey(fingerprint, channel), (_, slots) -> {
+            removeClosed(slots, nowMicros);
+            retry[0] = usePermit(slots, channel, driverTimestamp);
+            return removeClosed(slots, nowMicros);
+        });
+        return retry[0];
+    }
+
+    /** Another thread's equal write can use a permit before the retry arrives, so the retry may also match a used one. */
+    private static @Nullable Retry usePermit(List<Slot> slots, ClientChannel channel, long driverTimestamp) {
+        Slot match = null;
+        boolean mayBeRetry = false;
+        for (Slot slot : slots) {
+            Permit permit = slot.permit;
+            // A driver with a client ID is the same on another connection of its pool.
+            if ((permit.channel() != channel && channel.driver.clientId().isEmpty())
+                    || isLower(driverTimestamp, permit.driverTimestamp())) {
+                continue;
+            }
+            mayBeRetry = true;
+            if (permit.channel().preparationCount.get() - permit.minPreparationCount() >= 0
+                    && (driverTimestamp == permit.driverTimestamp()
+                            || !isLower(driverTimestamp, permit.minRenewedTimestamp()))) {
+                match = slot;
+                if (!slot.isUsed) {
+                    break;
+                }
+            }
+        }
+        if (match == null) {
+            return mayBeRetry ? IMPLAUSIBLE_RETRY : null;
+        }
+        match.isUsed = true;
+        Permit permit = match.permit;
+        return new Retry(true, driverTimestamp - permit.driverTimestamp(), permit.state(), permit.challengeCount());
+    }
+
+    private static boolean isLower(long timestamp, long otherTimestamp) {
+        return Math.floorDiv(timestamp, TIMESTAMP_RESOLUTION_MICROS)
+                < Math.floorDiv(otherTimestamp, TIMESTAMP_RESOLUTION_MICROS);
+    }
+
+    /** Returns null if no slot remains. */
+    private static @Nullable List<Slot> removeClosed(List<Slot> slots, long nowMicros) {
+        slots.removeIf(slot -> nowMicros > slot.expiryMicros
+                || (slot.isUsed
+                        && (slot.permit.isSingleUse() || slot.permit.record().isHandled())));
+        return slots.isEmpty() ? null : slots;
+    }
+
+    private static long getKey(long fingerprint, ClientChannel channel) {
+        return fingerprint ^ ((long) channel.clockId << Integer.SIZE);
+    }
+}

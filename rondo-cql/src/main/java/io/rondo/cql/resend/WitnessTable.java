@@ -1,0 +1,226 @@
+package io.rondo.cql.resend;
+
+import io.rondo.cql.driver.DriverTrait;
+import io.rondo.protocol.api.WriteOrigin.ResponseStatus;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The writes of this node's clients whose responses are not known to have arrived. It answers each {@link WitnessQuery}. Thread-safe. */
+final class WitnessTable {
+    enum State {
+        /** It has not run, and is in no transaction. */
+        UNSUBMITTED,
+        SUBMITTED,
+        /** It has run, or may have, and its response is not flushed. */
+        APPLIED,
+        /** Its condition has failed, and its response is not flushed. */
+        NOT_APPLIED,
+        FLUSHED
+    }
+
+    /** @param endId the records from this ID on were added after the query, which does not wait for them */
+    private record Waiter(
+            WitnessQuery query,
+            @Nullable ClientChannel channel,
+            long endId,
+            CompletableFuture<ResponseStatus> status) {}
+
+    /** A doubly linked list, newest record first. It is the lock of its records. */
+    private static final class Bucket {
+        @Nullable
+        WriteRecord newest;
+
+        /** The last record whose conditions held, even if it has been removed. */
+        @Nullable
+        WriteRecord lastWinner;
+
+        List<Waiter> waiters = List.of();
+        long nextId;
+    }
+
+    static final class WriteRecord {
+        private final Bucket bucket;
+        private final long fingerprint;
+        private final ClientChannel channel;
+        private final long id;
+        private @Nullable WriteRecord newer;
+        private @Nullable WriteRecord older;
+        private State state = State.UNSUBMITTED;
+        private int winnerSequence;
+        private volatile long responseIndex = StreamReuse.NO_INDEX;
+
+        private WriteRecord(Bucket bucket, long fingerprint, ClientChannel channel) {
+            this.bucket = bucket;
+            this.fingerprint = fingerprint;
+            this.channel = channel;
+            id = bucket.nextId++;
+        }
+
+        /** Whether an equal write that has arrived shortly before on the same connection is unanswered. Copies use different connections. */
+        boolean hasConcurrentEqualWrite() {
+            synchronized (bucket) {
+                for (WriteRecord other = older;
+                        other != null && id - other.id <= MAX_CONCURRENCY_SCAN_LENGTH;
+                        other = other.older) {
+                    if (other.fingerprint == fingerprint && other.channel == channel && other.state != State.FLUSHED) {
+                        return true;
+                    }
+                }
+                return false;
+            }
+        }
+
+        void setState(State newState) {
+            List<Waiter> waiters;
+            synchronized (bucket) {
+                state = newState;
+                waiters = bucket.waiters;
+                bucket.waiters = List.of();
+            }
+            for (int index = 0; index < waiters.size(); index++) {
+                answerOrWait(bucket, waiters.get(index));
+            }
+        }
+
+        void markWinner(int sequence) {
+            synchronized (bucket) {
+                winnerSequence = sequence;
+                bucket.lastWinner = this;
+            }
+        }
+
+        /** Call on the connection's thread. */
+        void recordFlush(int streamId) {
+            boolean isAcknowledged = channel.driver.has(DriverTrait.REUSES_STREAM_IDS);
+            if (isAcknowledged) {
+                responseIndex = channel.streams.recordResponse(streamId);
+            }
+            if (isAcknowledged && state == State.APPLIED) {
+                channel.unacknowledgedWrites.add(this);
+            } else {
+                remove();
+            }
+            setState(State.FLUSHED);
+        }
+
+        boolean isReceived() {
+            return channel.streams.isReceived(responseIndex);
+        }
+
+        /** See {@link StreamReuse#isHandled}. */
+        boolean isHandled() {
+            return channel.streams.isHandled(responseIndex);
+        }
+
+        /** Call at most once. */
+        void remove() {
+            synchronized (bucket) {
+                if (newer == null) {
+                    bucket.newest = older;
+                } else {
+                    newer.older = older;
+                }
+                if (older != null) {
+                    older.newer = newer;
+                }
+                newer = null;
+                older = null;
+            }
+        }
+
+        /** @param askingChannel that of the write for which the status is needed, if it is on this node */
+        private ResponseStatus getStatus(@Nullable ClientChannel askingChannel) {
+            if (channel == askingChannel || isReceived()) {
+                return ResponseStatus.RECEIVED;
+            }
+            if (state != State.FLUSHED) {
+                return ResponseStatus.PENDING;
+            }
+            return channel.isClosed && channel.driver.has(DriverTrait.RESENDS_WITH_NEW_TIMESTAMP)
+                    ? ResponseStatus.POSSIBLY_LOST
+                    : ResponseStatus.SENT;
+        }
+    }
+
+    private static final int BUCKET_COUNT = 4096;
+    private static final int MAX_CONCURRENCY_SCAN_LENGTH = 64;
+
+    private final Bucket[] buckets = new Bucket[BUCKET_COUNT];
+
+    WitnessTable() {
+        Arrays.setAll(buckets, _ -> new Bucket());
+    }
+
+    WriteRecord addRecord(long fingerprint, ClientChannel channel) {
+        Bucket bucket = getBucket(fingerprint);
+        synchronized (bucket) {
+            WriteRecord record = new WriteRecord(bucket, fingerprint, channel);
+            record.older = bucket.newest;
+            if (bucket.newest != null) {
+                bucket.newest.newer = record;
+            }
+            bucket.newest = record;
+            return record;
+        }
+    }
+
+    /** Completes once the status is no longer {@link ResponseStatus#PENDING}. Writes of {@code askingChannel} count as received. */
+    CompletableFuture<ResponseStatus> awaitStatus(WitnessQuery query, @Nullable ClientChannel askingChannel) {
+        Bucket bucket = getBucket(query.fingerprint());
+        Waiter waiter;
+        synchronized (bucket) {
+            waiter = new Waiter(query, askingChannel, bucket.nextId, new CompletableFuture<>());
+        }
+        answerOrWait(bucket, waiter);
+        return waiter.status();
+    }
+
+    private Bucket getBucket(long fingerprint) {
+        return buckets[(int) fingerprint & (BUCKET_COUNT - 1)];
+    }
+
+    private static void answerOrWait(Bucket bucket, Waiter waiter) {
+        ResponseStatus status;
+        synchronized (bucket) {
+            status = getStatus(bucket, waiter);
+            if (status == ResponseStatus.PENDING) {
+                bucket.waiters = bucket.waiters.isEmpty() ? new ArrayList<>() : bucket.waiters;
+                bucket.waiters.add(waiter);
+                return;
+            }
+        }
+        waiter.status().complete(status);
+    }
+
+    private static ResponseStatus getStatus(Bucket bucket, Waiter waiter) {
+        long fingerprint = waiter.query().fingerprint();
+        WriteRecord winner = bucket.lastWinner;
+        if (waiter.query() instanceof WitnessQuery.Winner query
+                && winner != null
+                && winner.fingerprint == fingerprint
+                && winner.winnerSequence == query.sequence()) {
+            ResponseStatus status = winner.getStatus(waiter.channel());
+            // The order in which two hosts receive their responses does not matter.
+            return status == ResponseStatus.SENT && winner.channel.clockId != query.clockId()
+                    ? ResponseStatus.RECEIVED
+                    : status;
+        }
+        // A failed condition itself waits for a winner, so no query for a winner may wait for one.
+        boolean isForWinner = waiter.query() instanceof WitnessQuery.Winner;
+        ResponseStatus status = isForWinner ? ResponseStatus.SENT : ResponseStatus.RECEIVED;
+        for (WriteRecord record = bucket.newest;
+                record != null && status != ResponseStatus.PENDING;
+                record = record.older) {
+            if (record.fingerprint == fingerprint
+                    && record.id < waiter.endId()
+                    && record.state != State.UNSUBMITTED
+                    && !(isForWinner && record.state == State.NOT_APPLIED)) {
+                status = Witnesses.getWeaker(status, record.getStatus(waiter.channel()));
+            }
+        }
+        return status;
+    }
+}

@@ -1,0 +1,79 @@
+package io.rondo.cql.resend;
+
+import io.rondo.cql.history.CoordinatorId;
+import io.rondo.protocol.api.WriteOrigin;
+import io.rondo.protocol.api.WriteOrigin.ResponseStatus;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.Function;
+
+/** Sends each {@link WitnessQuery} to its witness. Thread-safe. */
+final class Witnesses {
+    /** A query for a winner, which all its losers on this node share. */
+    record WinnerCheck(WitnessQuery.Winner query, long startMicros, CompletableFuture<ResponseStatus> status) {}
+
+    private static final List<ResponseStatus> WEAKEST_FIRST = List.of(
+            ResponseStatus.PENDING,
+            ResponseStatus.UNREACHABLE,
+            ResponseStatus.POSSIBLY_LOST,
+            ResponseStatus.SENT,
+            ResponseStatus.RECEIVED);
+
+    private static final int WINNER_CHECK_COUNT = 1024;
+
+    private final CoordinatorId localId;
+    private final WitnessTable localTable;
+    private final Function<WriteOrigin, CompletableFuture<ResponseStatus>> peers;
+    private final AtomicReferenceArray<WinnerCheck> winnerChecks = new AtomicReferenceArray<>(WINNER_CHECK_COUNT);
+
+    Witnesses(
+            CoordinatorId localId,
+            WitnessTable localTable,
+            Function<WriteOrigin, CompletableFuture<ResponseStatus>> peers) {
+        this.localId = localId;
+        this.localTable = localTable;
+        this.peers = peers;
+    }
+
+    static ResponseStatus getWeaker(ResponseStatus first, ResponseStatus second) {
+        return WEAKEST_FIRST.indexOf(first) <= WEAKEST_FIRST.indexOf(second) ? first : second;
+    }
+
+    /** The weakest reply of {@code witnesses}, which is not empty. */
+    CompletableFuture<ResponseStatus> fetchStatus(
+            List<CoordinatorId> witnesses, WitnessQuery query, ClientChannel channel) {
+        CompletableFuture<ResponseStatus> status = fetchStatus(witnesses.getFirst(), query, channel);
+        for (int index = 1; index < witnesses.size(); index++) {
+            status = status.thenCombine(fetchStatus(witnesses.get(index), query, channel), Witnesses::getWeaker);
+        }
+        return status;
+    }
+
+    WinnerCheck checkWinner(CoordinatorId witness, WitnessQuery.Winner query, ClientChannel channel, long nowMicros) {
+        WinnerCheck check = winnerChecks.get(getIndex(query));
+        if (check == null || !check.query().equals(query)) {
+            check = new WinnerCheck(query, nowMicros, fetchStatus(witness, query, channel));
+            // A local reply depends on the connection that asks.
+            if (!witness.equals(localId)) {
+                winnerChecks.set(getIndex(query), check);
+            }
+        }
+        return check;
+    }
+
+    /** Makes later failures of the condition skip the check, because the client has since had a response from this node. */
+    void settleWinner(WitnessQuery.Winner query) {
+        winnerChecks.set(
+                getIndex(query), new WinnerCheck(query, 0, CompletableFuture.completedFuture(ResponseStatus.RECEIVED)));
+    }
+
+    private CompletableFuture<ResponseStatus> fetchStatus(
+            CoordinatorId witness, WitnessQuery query, ClientChannel channel) {
+        return witness.equals(localId) ? localTable.awaitStatus(query, channel) : peers.apply(query.encode(witness));
+    }
+
+    private static int getIndex(WitnessQuery.Winner query) {
+        return ((int) query.fingerprint() + query.sequence() + query.clockId()) & (WINNER_CHECK_COUNT - 1);
+    }
+}
