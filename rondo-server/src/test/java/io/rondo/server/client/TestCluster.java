@@ -269,6 +269,7 @@ final class TestCluster implements AutoCloseable {
         }
 
         @Override
+        @SuppressWarnings("FutureReturnValueIgnored") // thenCompose consumes the nested future.
         public CompletableFuture<ResponseStatus> fetchResponseStatus(WriteOrigin origin) {
             if (timesOutNextResponseCheck.getAndSet(false)) {
                 return CompletableFuture.completedFuture(ResponseStatus.UNREACHABLE);
