@@ -11,6 +11,10 @@
   <artifactId>rondo-driver-tests</artifactId>
   <description>Applications that depend on the jar of the Java plug-in. driver-tests/run starts their cluster.</description>
 
+  <properties>
+    <mapper.version>4.19.3</mapper.version>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.rondo</groupId>
@@ -19,7 +23,7 @@
     <dependency>
       <groupId>org.apache.cassandra</groupId>
       <artifactId>java-driver-mapper-runtime</artifactId>
-      <version>${java-driver.version}</version>
+      <version>${mapper.version}</version>
       <scope>test</scope>
     </dependency>
     <dependency>
@@ -40,7 +44,7 @@
             <path>
               <groupId>org.apache.cassandra</groupId>
               <artifactId>java-driver-mapper-processor</artifactId>
-              <version>${java-driver.version}</version>
+              <version>${mapper.version}</version>
             </path>
           </annotationProcessorPaths>
         </configuration>

@@ -27,7 +27,10 @@ test('metadata describes the ring and the schema', async () => {
   const zones = client.getReplicas(KEYSPACE, Buffer.from('ann')).map((host) => host.rack);
   assert.deepEqual(zones.sort(), ['z1', 'z2', 'z3']);
   const table = await client.metadata.getTable(KEYSPACE, 'items');
-  assert.deepEqual(table.partitionKeys.map((column) => column.name), ['player']);
+  assert.deepEqual(
+    table.partitionKeys.map((column) => column.name),
+    ['player'],
+  );
   assert.deepEqual(table.clusteringOrder, ['DESC']);
   assert.equal(table.isCompact, false);
 });
@@ -54,9 +57,14 @@ test('a failed conditional write reports the row', async () => {
 test('batches and pages', async () => {
   const slots = Array.from({ length: 25 }, (_, slot) => slot);
   const query = "INSERT INTO items (player, slot) VALUES ('batch', ?)";
-  await client.batch(slots.map((slot) => ({ query, params: [slot] })), PREPARED);
+  await client.batch(
+    slots.map((slot) => ({ query, params: [slot] })),
+    PREPARED,
+  );
   const found = [];
-  for await (const row of await client.execute("SELECT slot FROM items WHERE player = 'batch'", [], { fetchSize: 10 })) {
+  for await (const row of await client.execute("SELECT slot FROM items WHERE player = 'batch'", [], {
+    fetchSize: 10,
+  })) {
     found.push(row.slot);
   }
   assert.deepEqual(found, slots.reverse());

@@ -8,6 +8,7 @@ from pathlib import Path
 from cassandra.cluster import EXEC_PROFILE_DEFAULT, Cluster, ExecutionProfile, Session
 from cassandra.policies import ConstantSpeculativeExecutionPolicy, FallthroughRetryPolicy
 from cassandra.query import BatchStatement, PreparedStatement
+
 from rondo_plugin import enable_exactly_once
 
 

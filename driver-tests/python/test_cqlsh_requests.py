@@ -2,9 +2,10 @@
 
 import os
 import unittest
+from itertools import pairwise
 from typing import Any
 
-from cassandra.cluster import EXEC_PROFILE_DEFAULT, Cluster, ExecutionProfile
+from cassandra.cluster import EXEC_PROFILE_DEFAULT, Cluster, ExecutionProfile, Session
 from cassandra.policies import WhiteListRoundRobinPolicy
 from cassandra.query import BatchStatement, BatchType, SimpleStatement, dict_factory
 
@@ -12,6 +13,9 @@ KEYSPACE = "cqlsh_requests"
 
 
 class CqlshRequestsTest(unittest.TestCase):
+    cluster: Cluster
+    session: Session
+
     @classmethod
     def setUpClass(cls) -> None:
         host = os.environ["RONDO_HOSTS"].split(",")[0]
@@ -35,10 +39,18 @@ class CqlshRequestsTest(unittest.TestCase):
 
     def test_describe_lists_names(self) -> None:
         self.assertIn(KEYSPACE, [row["name"] for row in self.read_rows("desc keyspaces;")])
-        for kind, names in {"tables": ["items"], "columnfamilies": ["items"], "types": ["point"], "functions": [], "aggregates": []}.items():
+        for kind, names in {
+            "tables": ["items"],
+            "columnfamilies": ["items"],
+            "types": ["point"],
+            "functions": [],
+            "aggregates": [],
+        }.items():
             with self.subTest(kind):
                 rows = self.read_rows(f"describe {kind};")
-                self.assertEqual([(row["keyspace_name"], row["name"]) for row in rows], [(KEYSPACE, name) for name in names])
+                self.assertEqual(
+                    [(row["keyspace_name"], row["name"]) for row in rows], [(KEYSPACE, name) for name in names]
+                )
 
     def test_describe_returns_statements(self) -> None:
         for target in ["items", "table items", "columnfamily items", "keyspace", KEYSPACE, "schema", "full schema"]:
@@ -56,8 +68,10 @@ class CqlshRequestsTest(unittest.TestCase):
         self.session.execute(batch)
         tokens = [token.value for token in self.cluster.metadata.token_map.ring]
         conditions = [f"token(k) <= {tokens[0]}", f"token(k) > {tokens[-1]}"]
-        conditions += [f"token(k) > {start} AND token(k) <= {end}" for start, end in zip(tokens, tokens[1:])]
-        keys = [row["k"] for condition in conditions for row in self.read_rows(f"SELECT k FROM items WHERE {condition}")]
+        conditions += [f"token(k) > {start} AND token(k) <= {end}" for start, end in pairwise(tokens)]
+        keys = [
+            row["k"] for condition in conditions for row in self.read_rows(f"SELECT k FROM items WHERE {condition}")
+        ]
         self.assertEqual(sorted(keys), list(range(20)))
 
     def test_traced_request_runs(self) -> None:

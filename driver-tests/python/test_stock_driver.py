@@ -7,7 +7,7 @@ import unittest
 import uuid
 
 from cassandra import AlreadyExists, FunctionFailure, InvalidRequest
-from cassandra.cluster import Cluster
+from cassandra.cluster import Cluster, Session
 from cassandra.query import UNSET_VALUE, BatchStatement, SimpleStatement
 from cassandra.util import Duration
 
@@ -15,6 +15,10 @@ KEYSPACE = "python_driver"
 
 
 class StockDriverTest(unittest.TestCase):
+    hosts: list[str]
+    cluster: Cluster
+    session: Session
+
     @classmethod
     def setUpClass(cls) -> None:
         cls.hosts = os.environ["RONDO_HOSTS"].split(",")
@@ -60,7 +64,9 @@ class StockDriverTest(unittest.TestCase):
         insert = self.session.prepare("INSERT INTO items (player, slot, spots) VALUES ('types', 0, :spots)")
         self.session.execute(insert, {"spots": {"home": (1, 2)}})
         self.session.execute(insert, [UNSET_VALUE])
-        self.assertEqual(self.session.execute("SELECT spots FROM items WHERE player = 'types'").one().spots["home"].y, 2)
+        self.assertEqual(
+            self.session.execute("SELECT spots FROM items WHERE player = 'types'").one().spots["home"].y, 2
+        )
 
     def test_conditional_write_reports_the_row(self) -> None:
         insert = self.session.prepare("INSERT INTO items (player, slot, name) VALUES ('cas', 0, ?) IF NOT EXISTS")
@@ -96,4 +102,6 @@ class StockDriverTest(unittest.TestCase):
 
     def test_errors_have_their_types(self) -> None:
         self.assertRaises(AlreadyExists, self.session.execute, "CREATE TABLE items (k int PRIMARY KEY)")
-        self.assertRaisesRegex(InvalidRequest, "secondary indexes", self.session.execute, "CREATE INDEX ON items (name)")
+        self.assertRaisesRegex(
+            InvalidRequest, "secondary indexes", self.session.execute, "CREATE INDEX ON items (name)"
+        )

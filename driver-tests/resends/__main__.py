@@ -12,6 +12,7 @@ from resends.agent import DRIVERS, start_agent
 from resends.context import HOUR_MICROS, Context
 from resends.database import Database
 from resends.faults import run_faults, run_stalls
+from resends.outages import run_outages
 from resends.patterns import run_patterns, run_timestamps
 
 _OVERWRITER_SKEWS_MICROS = {"other": 0, "slow": -HOUR_MICROS, "fast": HOUR_MICROS, "120 ms slow": -120_000}
@@ -37,6 +38,7 @@ def list_suites(*, has_plugin: bool) -> list[Suite]:
         Suite("stalls", run_stalls, [*(f"{driver}:quickspec" for driver in DRIVERS), "gocql:quickspec,addresses"]),
         Suite("patterns", run_patterns, [*DRIVERS, "java:noretry", "python:noretry", "node:noretry"]),
         Suite("timestamps", run_timestamps, ["java", "node", "gocql"]),
+        Suite("outages", run_outages, list(DRIVERS) if has_plugin else []),
     ]
 
 

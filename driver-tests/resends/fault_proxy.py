@@ -1,6 +1,6 @@
 """The proxy of the plug-ins' tests. It listens at RONDO_PROXY_PORT of each address in RONDO_HOSTS.
 
-A request selects its fault by the text `fault:NAME:` anywhere in its frame, such as in a key or a comment:
+A request selects its fault by the text `fault:NAME:` anywhere in its statement or values:
 
 - `late`: the first copy runs, but gets WriteTimeout.
 - `silent`: every copy runs, but gets WriteTimeout.
@@ -27,7 +27,7 @@ _seen_requests: set[object] = set()
 
 
 async def inject_fault(connection: Connection, request: frames.Request) -> None:
-    match = _FAULT.search(request.frame)
+    match = _FAULT.search(request.frame + request.text.encode())
     fault = match[1].decode() if match else ""
     is_identification = request.payload.get(b"request-mode") == _MODE_IDENTIFY
     identity = (request.payload.get(b"request-id") or (request.text, *request.values), is_identification)

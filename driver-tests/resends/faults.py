@@ -47,7 +47,9 @@ class LostResponse:
         return self.kind in ("plain", "text", "map", "batch")
 
     def __str__(self) -> str:
-        suffix = f", overwriter {self.overwriter}" if self.is_overwritten() else " marked idempotent" * self.is_idempotent
+        suffix = (
+            f", overwriter {self.overwriter}" if self.is_overwritten() else " marked idempotent" * self.is_idempotent
+        )
         return f"lost response, {'reset' if self.resets_connection else 'half-open'}, {self.kind}{suffix}"
 
 
@@ -176,7 +178,9 @@ async def check_repeat_after_reset(context: Context, agent: Agent, kind: str) ->
     await agent.warm_up_connections()
     outcome, value = await agent.write_row(kind, key), await context.database.read_value(key)
     details = f"{outcome} v={value} frames={agent.frame_counts[key]}"
-    context.report_verdict(agent, f"valid repeat after a reset, {kind}", details, is_correct=(outcome, value) == ("ok", 1))
+    context.report_verdict(
+        agent, f"valid repeat after a reset, {kind}", details, is_correct=(outcome, value) == ("ok", 1)
+    )
 
 
 async def check_rotating_stalls(context: Context, agent: Agent, kind: str, value_count: int) -> None:

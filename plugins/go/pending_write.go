@@ -42,7 +42,7 @@ func (write *pendingWrite) execute(ctx context.Context) (err error) {
 		return err
 	}
 	err = write.sendAttempt(ctx, modeAutomatic)
-	if !isUnanswered(err) && !(isRetryable(err) && write.mayHideCopies()) {
+	if !isUnanswered(err) && !((isRetryable(err) || isResponse(err)) && write.mayHideCopies()) {
 		return err
 	}
 	deadline := time.Now().Add(write.session.ResendTimeout)

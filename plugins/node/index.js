@@ -52,7 +52,9 @@ function enableExactlyOnce(client, { resendTimeout = 10_000 } = {}) {
     const entries = queries.map((entry) =>
       entry instanceof Object ? { query: entry.query, params: copyParams(entry.params) } : entry,
     );
-    return new PendingWrite(context, payload, isIdempotent, (customPayload) => batch(entries, { ...options, customPayload })).execute();
+    return new PendingWrite(context, payload, isIdempotent, (customPayload) =>
+      batch(entries, { ...options, customPayload }),
+    ).execute();
   };
   return client;
 }

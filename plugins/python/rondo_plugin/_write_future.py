@@ -210,7 +210,9 @@ class WriteFuture(ResponseFuture):
             error = self._send_copy(_MODE_IDENTIFY).exception()
             transaction_id = _parse_transaction_id(error)
             if transaction_id is None:
-                raise error or RuntimeError("The node did not report a transaction ID, which needs Rondo 0.7.0 or later")
+                raise error or RuntimeError(
+                    "The node did not report a transaction ID, which needs Rondo 0.7.0 or later"
+                )
         if transaction_id == _NO_TRANSACTION_ID:
             return TransactionStatus.NOT_APPLIED
         return get_status(self.session, transaction_id)

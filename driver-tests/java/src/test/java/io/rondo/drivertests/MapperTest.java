@@ -19,7 +19,13 @@ import org.junit.jupiter.api.Test;
 class MapperTest extends PluginTestBase {
     @Entity
     @CqlName("wallets")
-    public record Wallet(@PartitionKey String player, int coins) {}
+    public record Wallet(String player, int coins) {
+        @Override
+        @PartitionKey
+        public String player() {
+            return player;
+        }
+    }
 
     @Dao
     public interface WalletDao {
