@@ -105,7 +105,7 @@ class ClockIT {
 
     /** The nodes cannot distinguish this from three days without power. */
     @Test
-    void servesAfterLongOutageAndCountsItOnlyOnCommand() {
+    void stepAfterLongOutageCorrectsWriteTimesAndExpiresNothing() {
         startWithDailyRow(3);
         cluster.run("kill --all");
         cluster.run("skew --all --ms " + THREE_DAYS.toMillis());
@@ -121,7 +121,7 @@ class ClockIT {
             execute(session, "INSERT INTO game.t (id) VALUES (?) USING TTL 86400", NEWER_DAILY_ROW);
             assertThat(runAdmin("step-clock", "--accept-expiry").exitCode()).isZero();
 
-            await().atMost(TestCluster.TIMEOUT).until(() -> readRow(session, DAILY_ROW) == null);
+            assertWorksNormally(session, THREE_DAYS);
             assertThat(readRow(session, NEWER_DAILY_ROW)).isNotNull();
             assertThat(execute(session, "INSERT INTO game.t (id) VALUES (?) IF NOT EXISTS", NEWER_DAILY_ROW)
                             .wasApplied())

@@ -102,7 +102,7 @@ final class ClusterReporter {
         }
         if (!clock.isSettled() && !clock.hasLagBound()) {
             problems.add("cluster time is not settled after an outage, so writes with a TTL are refused;"
-                    + " start a majority of every range, or see 'rondo admin step-clock'");
+                    + " start a majority of every range, or see 'rondo admin recover-range' if its disks are lost");
         }
         long clockLagMicros = clock.getLagMicros();
         if (clockLagMicros > MAX_CLOCK_LAG_MICROS) {

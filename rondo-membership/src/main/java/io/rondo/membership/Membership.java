@@ -8,6 +8,7 @@ import io.rondo.membership.change.MoveDriver;
 import io.rondo.membership.change.ProgressReporter;
 import io.rondo.membership.change.RangeRecovery;
 import io.rondo.membership.clock.ClockEstimator;
+import io.rondo.membership.clock.ClockStepper;
 import io.rondo.membership.clock.StepMode;
 import io.rondo.membership.gossip.CloneFilter;
 import io.rondo.membership.gossip.Gossiper;
@@ -23,14 +24,13 @@ import io.rondo.membership.message.ControlMessage.InitReply;
 import io.rondo.membership.message.ControlMessage.InitRequest;
 import io.rondo.membership.message.ControlMessage.JoinRefusal;
 import io.rondo.membership.message.ControlMessage.JoinRequest;
-import io.rondo.membership.message.ControlMessage.LagReply;
-import io.rondo.membership.message.ControlMessage.LagRequest;
 import io.rondo.membership.message.ControlMessage.Ping;
 import io.rondo.membership.message.ControlMessage.PingRequest;
 import io.rondo.membership.message.ControlMessage.Pong;
 import io.rondo.membership.message.ControlMessage.ProgressReply;
 import io.rondo.membership.message.ControlMessage.ProgressRequest;
 import io.rondo.membership.message.ControlMessage.ResponseMessage;
+import io.rondo.membership.message.ControlMessage.Retired;
 import io.rondo.membership.message.ControlMessage.RevisionReply;
 import io.rondo.membership.message.ControlMessage.RevisionRequest;
 import io.rondo.membership.message.ControlMessage.SurveyReply;
@@ -81,6 +81,7 @@ public final class Membership {
     private final Context context;
     private final Registers registers;
     private final ClockEstimator estimator;
+    private final ClockStepper stepper;
     private final Gossiper gossiper;
     private final CloneFilter cloneFilter;
     private final Joiner joiner;
@@ -117,6 +118,7 @@ public final class Membership {
         responseChecker = new ResponseChecker(context, gossiper.getTable());
         founder = new Founder(context, registers);
         directory = new Directory(context, registers, gossiper);
+        stepper = estimator.createStepper(gossiper::exchangePings, directory::addClockGaps);
         reporter = new ProgressReporter(context, gossiper);
         rangeRecovery = new RangeRecovery(context, registers, gossiper.getTable());
         Register cluster = registers.get(RegisterName.CLUSTER);
@@ -310,9 +312,7 @@ public final class Membership {
 
     /** Describes or takes a step of cluster time to {@code targetMicros}, or to calendar time. */
     public void stepClock(OptionalLong targetMicros, StepMode mode, Consumer<AdminResult> callback) {
-        estimator
-                .getStepper()
-                .stepClock(targetMicros, mode, gossiper::exchangePings, directory::addClockGaps, callback);
+        stepper.stepClock(targetMicros, mode, callback);
     }
 
     /** Runs with the first input, so that the constructor calls no listener. */
@@ -338,6 +338,7 @@ public final class Membership {
         ClusterState state = gossiper.getTable().applyNewAddresses(registered);
         context.setState(state);
         estimator.onStateChange(state);
+        stepper.scheduleCompletionIfAnnounced();
         if (isRemoved) {
             // While the node drains its clients, its engines still coordinate, which a stale epoch would prevent.
             if (context.isReady()) {
@@ -432,9 +433,7 @@ public final class Membership {
             case Ping ping -> gossiper.onPing(envelope, ping);
             case PingRequest _ -> gossiper.sendPing(envelope.address());
             case Pong pong -> gossiper.onPong(envelope, pong);
-            case LagRequest request ->
-                context.send(envelope.address(), estimator.getStepper().createLagReply(request));
-            case LagReply reply -> estimator.getStepper().onLagReply(envelope.nodeId(), reply);
+            case Retired _ -> {}
             case Announcement announcement -> gossiper.onAnnouncement(envelope, announcement);
             case RevisionRequest request -> context.send(envelope.address(), registers.createReply(request.versions()));
             case RevisionReply reply -> registers.apply(reply);

@@ -238,22 +238,50 @@ class CalendarTimeTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"false", "true"})
-    void outweighedJumpOfTwoZonesStaysOutweighedAfterAllRestart(boolean startsRightZoneLast) {
+    @CsvSource({"false, false", "true, false", "false, true", "true, true"})
+    void outweighedJumpOfTwoZonesStaysOutweighedAfterAllRestart(boolean startsRightZoneLast, boolean isReboot) {
         startWithLag(HOUR);
         cluster.getNode(1).skewMicros = 24 * HOUR;
         cluster.getNode(2).skewMicros = 24 * HOUR;
         cluster.events.runFor(10 * SECOND);
         assertCalendarIsTrue();
 
-        cluster.nodes.forEach(FakeNode::losePower);
+        cluster.nodes.forEach(isReboot ? FakeNode::losePower : FakeNode::kill);
+        // The first samples of a cold node are imprecise.
+        long warmDelayMicros = cluster.maxDelayMicros;
+        cluster.maxDelayMicros = 400_000;
         for (FakeNode node : cluster.nodes) {
             node.start();
             cluster.events.runFor(startsRightZoneLast ? 10 * SECOND : 0);
         }
+        cluster.events.runFor(12 * SECOND);
+        cluster.maxDelayMicros = warmDelayMicros;
         cluster.events.runFor(30 * SECOND);
 
-        KnownBug.expectFailure("W63", this::assertCalendarIsTrue);
+        assertCalendarIsTrue();
+    }
+
+    @Test
+    void jumpOfTwoZonesDuringAFullStopWithoutRebootIsOutweighed() {
+        startWithLag(HOUR);
+        cluster.nodes.forEach(FakeNode::kill);
+        cluster.events.runFor(HOUR);
+
+        restartNodes(3, true);
+
+        assertCalendarIsTrue();
+    }
+
+    @Test
+    void outweighedJumpOfTwoZonesStaysOutweighedWhileTheThirdIsDown() {
+        startWithLag(HOUR);
+        cluster.nodes.subList(0, 2).forEach(node -> node.skewMicros = 24 * HOUR);
+        cluster.events.runFor(10 * SECOND);
+
+        cluster.getNode(3).kill();
+        cluster.events.runFor(30 * SECOND);
+
+        assertCalendarIsTrue();
     }
 
     @Test

@@ -16,7 +16,6 @@ import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -31,7 +30,7 @@ class ClockStepTest {
         FakeCluster cluster = FakeCluster.start(nodeCount);
         long startMicros = cluster.events.getNowMicros();
 
-        assertThat(stepClock(cluster, StepMode.WITH_MAJORITY).isAccepted()).isTrue();
+        assertThat(stepClock(cluster, StepMode.APPLY).isAccepted()).isTrue();
 
         assertThat(cluster.events.getNowMicros() - startMicros).isLessThan(SECOND / 2);
         assertThat(cluster.nodes).allMatch(ClockStepTest::canStartTtl);
@@ -44,7 +43,7 @@ class ClockStepTest {
         FakeCluster cluster = FakeCluster.start(nodeCount);
         cluster.isolatedNodes.add(cluster.getNode(3));
 
-        assertThat(stepClock(cluster, StepMode.WITH_MAJORITY).isAccepted()).isTrue();
+        assertThat(stepClock(cluster, StepMode.APPLY).isAccepted()).isTrue();
         cluster.getNode(1).losePower();
 
         assertNoTtlStartsAtOldTime(cluster, 3 * SECOND);
@@ -58,7 +57,6 @@ class ClockStepTest {
     void isolatedNodeChangesNothing(StepMode mode) {
         FakeCluster cluster = FakeCluster.start(3);
         cluster.isolatedNodes.add(cluster.getNode(1));
-        cluster.events.runFor(mode == StepMode.WITHOUT_MAJORITY ? 6 * SECOND : 0);
 
         AdminResult result = stepClock(cluster, mode);
         cluster.isolatedNodes.clear();
@@ -70,41 +68,34 @@ class ClockStepTest {
                 .allMatch(node -> canStartTtl(node) && Math.abs(getLeadMicros(cluster, node)) < SECOND / 10);
     }
 
-    @ParameterizedTest
-    @CsvSource({"12, 0", "12, 1", "11, 0", "6, 0"})
-    void stepAfterALongStopOfRelease04NeedsOnlyAMajorityOfEveryRange(int runningCount, int lateCount) {
+    @Test
+    void timeOfRelease04IsSteppedOnlyOnceItIsSettled() {
         FakeCluster cluster = FakeCluster.start(12);
         for (FakeNode node : cluster.nodes) {
             node.kill();
             new Files(node).write("clock", buffer -> buffer.writeLong(cluster.getTrueMicros()));
         }
         cluster.events.runFor(1000 * SECOND);
-        cluster.nodes.subList(lateCount, runningCount).forEach(FakeNode::start);
-        cluster.events.runFor(5 * SECOND);
-        // A node that starts late takes the time of a peer, and does not wait itself.
-        cluster.nodes.subList(0, lateCount).forEach(FakeNode::start);
-        cluster.events.runFor(20 * SECOND);
-        assertThat(cluster.getRunningNodes()).noneMatch(ClockStepTest::canStartTtl);
-        boolean hasMajority = runningCount > 6;
+        cluster.nodes.forEach(FakeNode::start);
+        cluster.events.runFor(25 * SECOND);
+        assertThat(stepClock(cluster, StepMode.APPLY).message()).contains("no settled cluster time");
 
-        assertThat(stepClock(cluster, StepMode.WITH_MAJORITY).isAccepted()).isEqualTo(hasMajority);
+        cluster.events.runFor(600 * SECOND);
 
-        assertThat(cluster.getRunningNodes()).allMatch(node -> canStartTtl(node) == hasMajority);
-        endFaults(cluster);
+        assertThat(stepClock(cluster, StepMode.APPLY).isAccepted()).isTrue();
         assertNoTtlStartsAtOldTime(cluster, 15 * SECOND);
     }
 
     @Test
-    void rangeWithoutMajorityNeedsTheOperatorsWord() {
+    void rangeWithoutMajorityPreventsTheStep() {
         FakeCluster cluster = FakeCluster.start(12);
         cluster.nodes.subList(6, 12).forEach(FakeNode::losePower);
 
-        assertThat(stepClock(cluster, StepMode.WITH_MAJORITY).message()).contains("--without-majority");
-        assertThat(stepClock(cluster, StepMode.WITHOUT_MAJORITY).isAccepted()).isTrue();
+        assertThat(stepClock(cluster, StepMode.APPLY).message()).contains("nothing was changed");
 
-        cluster.nodes.subList(6, 12).forEach(FakeNode::start);
-        assertNoTtlStartsAtOldTime(cluster, 15 * SECOND);
-        assertThat(cluster.nodes).allMatch(ClockStepTest::canStartTtl);
+        endFaults(cluster);
+        cluster.events.runFor(60 * SECOND);
+        assertThat(cluster.nodes).allMatch(node -> canStartTtl(node) && getLeadMicros(cluster, node) < SECOND);
     }
 
     @ParameterizedTest
@@ -119,7 +110,7 @@ class ClockStepTest {
         for (int attempt = 0; results.stream().noneMatch(AdminResult::isAccepted); attempt++) {
             assertThat(attempt).isLessThan(200);
             FakeNode node = selectNode(cluster);
-            node.run(() -> requestStep(cluster, node.membership, StepMode.WITH_MAJORITY, results::add));
+            node.run(() -> requestStep(cluster, node.membership, StepMode.APPLY, results::add));
             cluster.events.runFor(cluster.random.nextLong(SECOND / 4));
             injectFault(cluster);
             long endMicros = cluster.events.getNowMicros() + cluster.random.nextLong(10 * SECOND);

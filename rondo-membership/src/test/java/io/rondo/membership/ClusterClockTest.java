@@ -451,7 +451,7 @@ class ClusterClockTest {
         return cluster.request(
                 cluster.getNode(2),
                 (membership, callback) -> membership.stepClock(
-                        targetMicros, isExpiryAccepted ? StepMode.WITH_MAJORITY : StepMode.PREVIEW, callback));
+                        targetMicros, isExpiryAccepted ? StepMode.APPLY : StepMode.PREVIEW, callback));
     }
 
     /** Asserts that all nodes agree on cluster time, and bounds how far that is ahead of the true time. */

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Whether, and at which time, nodes start a TTL after stops and suspensions, and over slow links. */
@@ -52,10 +53,24 @@ class TtlStartTest {
         assertThat(firstHalf).noneMatch(TtlStartTest::canStartTtl);
     }
 
-    @Test
-    void suspendedMajorityStartsNoTtlUntilItReachesTheOthers() {
+    @ParameterizedTest
+    @CsvSource({"12, 12", "6, 1"})
+    void wrongStepOfWallClocksOnlyDelaysTtls(int runningCount, int steppedCount) {
+        cluster.nodes.subList(runningCount, 12).forEach(FakeNode::kill);
+        cluster.events.runFor(10 * SECOND);
+
+        for (long skewMicros : new long[] {HOUR, -HOUR, 0}) {
+            cluster.nodes.subList(0, steppedCount).forEach(node -> node.skewMicros = skewMicros);
+            cluster.events.runFor(SECOND);
+            assertThat(cluster.getRunningNodes()).allMatch(TtlStartTest::canStartTtl);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void suspendedMajorityStartsNoTtlUntilItReachesTheOthers(boolean isCounted) {
         cluster.isolatedNodes.addAll(firstHalf);
-        suspendFirstHalf(true);
+        suspendFirstHalf(isCounted);
 
         assertNoTtlStartsBehind(20 * SECOND);
         cluster.isolatedNodes.clear();
@@ -117,7 +132,7 @@ class TtlStartTest {
         assertThat(cluster.request(
                                 cluster.getNode(1),
                                 (membership, callback) ->
-                                        membership.stepClock(OptionalLong.empty(), StepMode.WITH_MAJORITY, callback))
+                                        membership.stepClock(OptionalLong.empty(), StepMode.APPLY, callback))
                         .isAccepted())
                 .isTrue();
 

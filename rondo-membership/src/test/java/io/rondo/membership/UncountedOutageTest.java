@@ -3,15 +3,14 @@ package io.rondo.membership;
 import static io.rondo.membership.fake.FakeCluster.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.rondo.membership.clock.StepMode;
 import io.rondo.membership.fake.FakeCluster;
 import io.rondo.membership.fake.FakeNode;
 import io.rondo.membership.runtime.ClusterClock;
+import io.rondo.membership.state.AcceptedLoss;
 import io.rondo.protocol.ring.NodeSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -118,7 +117,7 @@ class UncountedOutageTest {
     }
 
     @Test
-    void operatorSettlesTimeWhileARangeHasNoMajority() {
+    void timeSettlesOnceTheNodesOfRangesWithoutMajorityAreDeclaredLost() {
         startCluster(12, 3);
         cluster.nodes.forEach(FakeNode::losePower);
         cluster.events.runFor(OUTAGE_MICROS);
@@ -130,9 +129,11 @@ class UncountedOutageTest {
 
         cluster.request(
                 cluster.getNode(1),
-                (membership, callback) ->
-                        membership.stepClock(OptionalLong.empty(), StepMode.WITHOUT_MAJORITY, callback));
-        cluster.events.runFor(2 * SECOND);
+                (membership, callback) -> membership.recoverRanges(
+                        NodeSet.of(7, 8, 9, 10, 11, 12),
+                        AcceptedLoss.ANY_ROWS,
+                        report -> callback.accept(report.result())));
+        cluster.events.runFor(5 * SECOND);
 
         assertThat(cluster.getRunningNodes()).allMatch(UncountedOutageTest::canStartTtl);
     }

@@ -491,7 +491,8 @@ final class RunningNode implements MembershipListener, AdministeredNode {
                         database,
                         membership.getRegister(RegisterName.SCHEMA),
                         membership.getRegister(RegisterName.ROLES),
-                        view));
+                        view,
+                        membership.getClock()));
     }
 
     @Override

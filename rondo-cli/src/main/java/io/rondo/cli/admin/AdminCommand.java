@@ -204,25 +204,17 @@ public final class AdminCommand {
     @Command(
             name = "step-clock",
             description =
-                    "Advances cluster time to the wall clocks, so that an outage counts toward the TTL of older cells.")
+                    "Advances cluster time to the wall clocks, so that WRITETIME shows the date. Shortens no TTL.")
     void stepClock(
             @Mixin Target target,
             @Option(names = "--to", paramLabel = "TIME", description = "Another target, such as 2030-01-31T12:00:00Z.")
                     @Nullable
                     Instant targetTime,
             @Option(names = "--accept-expiry", description = "Without it, the command only describes the step.")
-                    boolean isExpiryAccepted,
-            @Option(
-                            names = "--without-majority",
-                            description =
-                                    "Steps although a range has no majority. The nodes that do not answer must be stopped, not cut off.")
-                    boolean isWithoutMajority)
+                    boolean isExpiryAccepted)
             throws IOException {
         long targetSeconds = targetTime == null ? StepClockRequest.CALENDAR_TIME : targetTime.getEpochSecond();
-        runOperation(
-                isWithoutMajority ? "step-clock-without-majority" : "step-clock",
-                target,
-                new StepClockRequest(targetSeconds, isExpiryAccepted));
+        runOperation("step-clock", target, new StepClockRequest(targetSeconds, isExpiryAccepted));
     }
 
     @Command(name = "superuser", description = "Creates a superuser for CQL login, or resets its password.")

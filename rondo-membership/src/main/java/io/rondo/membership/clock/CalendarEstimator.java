@@ -17,6 +17,7 @@ final class CalendarEstimator {
     private final ClusterClock clock;
     private final Samples samples;
     private final FormerCalendars formerCalendars;
+    private final VerifiedCalendar verifiedCalendar;
 
     /** Whether calendar time was taken from the peers, and so may follow a jump that this node has not seen. */
     private boolean isFromPeers = true;
@@ -33,6 +34,7 @@ final class CalendarEstimator {
         this.clock = context.clock;
         this.samples = samples;
         this.formerCalendars = new FormerCalendars(context);
+        this.verifiedCalendar = new VerifiedCalendar(context);
     }
 
     /** Takes the median of the zones. A zone that has not jumped outweighs any number of zones that have. */
@@ -62,9 +64,13 @@ final class CalendarEstimator {
                             || (coversAllZones && !mayPeerUndoJump())
                             || !isFromPeers
                             || isCalendarOfPeer(clock.getCalendarOriginMicros(), false));
-            clock.setMedianWallOrigin(Samples.selectMedian(zones, Long.MIN_VALUE));
+            long medianMicros = Samples.selectMedian(zones, Long.MIN_VALUE);
+            clock.setMedianWallOrigin(medianMicros);
             clock.setCalendarEstablished(isEstablished);
             formerCalendars.saveIfChanged();
+            if (coversAllZones && isVerified) {
+                verifiedCalendar.saveIfChanged(medianMicros);
+            }
             checkWallClock();
         }
     }
@@ -118,7 +124,12 @@ final class CalendarEstimator {
             isFromPeers = false;
             return voters;
         }
-        return selectByPeers(zones);
+        boolean isMajorityVerified = zones.stream()
+                .anyMatch(origin -> isCalendarOfPeer(origin, false)
+                        && !selectMajority(zones, origin, Samples.AGREEMENT_MICROS)
+                                .isEmpty());
+        voters = verifiedCalendar.selectUnmovedMinority(zones, samples.coversZones(Integer.MAX_VALUE));
+        return voters.isEmpty() || isMajorityVerified ? selectByPeers(zones) : voters;
     }
 
     /** A peer's verified calendar time outweighs every provisional one, including this node's. */

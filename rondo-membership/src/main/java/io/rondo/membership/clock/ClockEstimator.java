@@ -11,6 +11,7 @@ import io.rondo.membership.state.Node;
 import java.util.Collections;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -37,8 +38,6 @@ public final class ClockEstimator {
     private final CalendarEstimator calendar;
     private final Confirmation confirmation;
     private final Settlement settlement;
-    private final LagHistory lagHistory;
-    private final ClockStepper stepper;
     private final RebaseWindow rebaseWindow;
     private @Nullable SavedTime saved;
     private long lastUpdateMicros;
@@ -56,8 +55,6 @@ public final class ClockEstimator {
         this.confirmation = new Confirmation(context, samples);
         this.settlement = new Settlement(context, samples);
         this.calendar = new CalendarEstimator(context, samples);
-        this.lagHistory = new LagHistory(context);
-        this.stepper = new ClockStepper(context, samples, calendar, settlement, lagHistory, this::update);
         this.rebaseWindow = new RebaseWindow(context);
         startClock(firstEstimate.resumeSavedTime());
     }
@@ -133,7 +130,6 @@ public final class ClockEstimator {
             calendar.updateEstimate();
             if (clock.isSettled() && clock.isOwnTimeConfirmed()) {
                 correctOrigin(maxSlewMicros);
-                lagHistory.recordLag(calendar::isUnanimous);
             }
         }
         extendLimit(confirmation.computeLimitMicros(settlement.getBallot()));
@@ -156,8 +152,15 @@ public final class ClockEstimator {
         }
     }
 
-    public ClockStepper getStepper() {
-        return stepper;
+    /** {@code before} must have been read before the jump. */
+    public WallJumpCheck startWallJumpCheck(WallJumpCheck.Origins before) {
+        detectSuspension();
+        return new WallJumpCheck(context, samples, before);
+    }
+
+    /** {@code exchangePings} makes this node and the given one ping each other. */
+    public ClockStepper createStepper(Consumer<Node> exchangePings, GapWriter gapWriter) {
+        return new ClockStepper(context, samples, calendar, exchangePings, gapWriter);
     }
 
     private void startClock(FirstEstimate.@Nullable Choice choice) {

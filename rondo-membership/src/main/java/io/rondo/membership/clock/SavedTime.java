@@ -21,7 +21,7 @@ record SavedTime(
     static final long MAX_LEAD_MICROS = SAVE_INTERVAL_MICROS + Confirmation.LIFETIME_MICROS;
 
     /** Release 0.4.0 saved its time this often. */
-    static final long LEGACY_LEAD_MICROS = 600_000_000;
+    private static final long LEGACY_LEAD_MICROS = 600_000_000;
 
     private static final long MAX_ERROR_MICROS = 120_000;
     private static final String FILE_NAME = "clock";

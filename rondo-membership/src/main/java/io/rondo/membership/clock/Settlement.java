@@ -19,8 +19,6 @@ final class Settlement {
     /** A ballot is a counter, followed by this many bits of its proposer's node ID. */
     private static final int NODE_ID_BITS = 24;
 
-    private static final long NO_STEP = Long.MIN_VALUE;
-
     private final Context context;
     private final ClusterClock clock;
     private final Samples samples;
@@ -29,12 +27,9 @@ final class Settlement {
     private long promisedBallot;
     private long ownBallot = -1;
     private long nextBallotMicros;
-    private long requiredBallot;
 
     /** The monotonic time at which a resumed clock has passed every time that this node confirmed before it stopped. */
     private long waitDeadlineMicros;
-    /** The origin that a step requires, or {@link #NO_STEP}. */
-    private long stepOriginMicros = NO_STEP;
 
     Settlement(Context context, Samples samples) {
         this.context = context;
@@ -61,32 +56,7 @@ final class Settlement {
 
     /** Whether this node needs the answers of all others. */
     boolean isProposing() {
-        return needsBallot() && ownBallot == promisedBallot;
-    }
-
-    /** Whether this node lacks a settled time, or one that includes the requested step. */
-    boolean needsBallot() {
-        return status != Status.SETTLED
-                || ballot < requiredBallot
-                || stepOriginMicros > clock.getOriginMicros() + Samples.AGREEMENT_MICROS;
-    }
-
-    /** Runs ballots until a time with at least {@code originMicros} is settled, or until {@link #endStep}. */
-    void requestStep(long originMicros) {
-        stepOriginMicros = originMicros;
-        ownBallot = -1;
-        nextBallotMicros = 0;
-    }
-
-    /** Runs ballots until a new one is settled, which completes or supersedes the time of every earlier one, or until {@link #endStep}. */
-    void requestBallot() {
-        requestStep(NO_STEP);
-        requiredBallot = promisedBallot + 1;
-    }
-
-    void endStep() {
-        requiredBallot = 0;
-        stepOriginMicros = NO_STEP;
+        return status != Status.SETTLED && ownBallot == promisedBallot;
     }
 
     /** Takes a first time from the node's own disk or from the wall clocks. */
@@ -95,35 +65,6 @@ final class Settlement {
         waitDeadlineMicros = context.getNowMicros() + choice.waitMicros();
         clock.setLimit(Math.min(choice.state().limitMicros(), choice.originMicros() + context.getNowMicros()));
         setTime(choice.originMicros(), choice.state().ballot(), choice.state().status());
-    }
-
-    /** Replaces the time of all nodes on an operator's word that those which do not answer are stopped. */
-    void forceTime(long originMicros) {
-        setTime(originMicros, promiseNextBallot(), Status.SETTLED);
-    }
-
-    /**
-     * Whether a step to {@code originMicros} may replace the long wait after release 0.4.0. It must pass the end of that wait, and a
-     * majority of every range must still be resumed, and unable to promise, after any ordinary wait since {@code startMicros} has ended.
-     */
-    boolean maySkipLegacyWait(long originMicros, long startMicros) {
-        long sinceMicros = startMicros + SavedTime.MAX_LEAD_MICROS;
-        return status == Status.RESUMED
-                && context.getNowMicros() > sinceMicros
-                && originMicros >= clock.getOriginMicros() + SavedTime.LEGACY_LEAD_MICROS
-                && hasResumedQuorum(sinceMicros, _ -> true)
-                && (getRemainingWaitMicros() > 0 || !hasResumedQuorum(sinceMicros, peer -> peer.promisedBallot() > 0));
-    }
-
-    private boolean hasResumedQuorum(long sinceMicros, Predicate<ClockState> filter) {
-        return context.getState().topology().hasMajorityOfEveryRange(nodeId -> {
-            Sample sample = samples.findVote(nodeId);
-            return nodeId == context.getNodeId()
-                    || (sample != null
-                            && sample.isPrecise()
-                            && sample.receivedMicros() > sinceMicros
-                            && sample.matchesState(filter.and(peer -> peer.status() == Status.RESUMED)));
-        });
     }
 
     /** Notes that the monotonic clock has stopped for a while. Peers may have used the time that this node had confirmed to them. */
@@ -179,14 +120,14 @@ final class Settlement {
 
     /** Starts a ballot if none is under way, and takes this node's ballot to the phase that the samples allow. */
     void advanceBallot() {
-        if (!needsBallot() || getRemainingWaitMicros() > 0) {
+        if (status == Status.SETTLED || getRemainingWaitMicros() > 0) {
             return;
         }
         if (!isProposing() && context.getNowMicros() >= nextBallotMicros) {
             ownBallot = promiseNextBallot();
         }
         if (isProposing() && ballot < ownBallot && hasQuorum(_ -> true)) {
-            setTime(Math.max(chooseOriginMicros(), stepOriginMicros), ownBallot, Status.PROPOSED);
+            setTime(chooseOriginMicros(), ownBallot, Status.PROPOSED);
         }
         if (isProposing() && ballot == ownBallot && hasQuorum(peer -> peer.ballot() == ownBallot)) {
             setTime(clock.getOriginMicros(), ownBallot, Status.SETTLED);

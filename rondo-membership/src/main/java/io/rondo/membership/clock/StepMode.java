@@ -4,8 +4,6 @@ package io.rondo.membership.clock;
 public enum StepMode {
     /** Only describes the step. */
     PREVIEW,
-    /** Steps with a majority of every range. */
-    WITH_MAJORITY,
-    /** Steps on the operator's word that the nodes which do not answer are stopped. */
-    WITHOUT_MAJORITY
+    /** Takes the step. */
+    APPLY
 }

@@ -1,6 +1,8 @@
 package io.rondo.membership.gossip;
 
 import io.rondo.membership.clock.ClockEstimator;
+import io.rondo.membership.clock.WallJumpCheck;
+import io.rondo.membership.clock.WallJumpCheck.Origins;
 import io.rondo.membership.message.ControlMessage.Announcement;
 import io.rondo.membership.message.ControlMessage.Ping;
 import io.rondo.membership.message.ControlMessage.PingRequest;
@@ -81,7 +83,7 @@ public final class Gossiper {
             registers.get(name).addListener(value -> scheduleAnnouncement());
         }
         context.scheduler.defer(this::pingNeighbors);
-        context.scheduler.defer(() -> detectSuspension(context.clock.getWallOriginMicros()));
+        context.scheduler.defer(() -> detectSuspension(Origins.readFrom(context.clock)));
     }
 
     public void renewStatus() {
@@ -161,15 +163,29 @@ public final class Gossiper {
         }
     }
 
-    /** After a jump of the wall clock, TTLs wait for one interval, in which the neighbors can correct the time. */
-    private void detectSuspension(long previousWallOriginMicros) {
-        long wallOriginMicros = context.clock.getWallOriginMicros();
-        context.clock.setCheckedWallOrigin(previousWallOriginMicros);
+    /** After a jump of the wall clock, TTLs wait until a {@link WallJumpCheck} has passed. */
+    private void detectSuspension(Origins previous) {
+        Origins current = Origins.readFrom(context.clock);
+        context.clock.setCheckedWallOrigin(previous.wallMicros());
+        Runnable nextStep = () -> detectSuspension(current);
         if (context.clock.hasWallClockJumped()) {
-            estimator.detectSuspension();
+            WallJumpCheck check = estimator.startWallJumpCheck(previous);
             getNeighbors().forEach(node -> sendPing(node.getAddress()));
+            nextStep = () -> awaitWallJumpCheck(check, current.wallMicros());
         }
-        context.scheduler.schedule(SUSPENSION_CHECK_INTERVAL_MICROS, () -> detectSuspension(wallOriginMicros));
+        context.scheduler.schedule(SUSPENSION_CHECK_INTERVAL_MICROS, nextStep);
+    }
+
+    private void awaitWallJumpCheck(WallJumpCheck check, long wallOriginMicros) {
+        if (check.hasPassed()) {
+            detectSuspension(new Origins(wallOriginMicros, wallOriginMicros, context.clock.getOriginMicros()));
+        } else {
+            check.getAwaitedNodes().stream()
+                    .filter(node -> table.isUp(node.id()))
+                    .forEach(node -> sendPing(node.getAddress()));
+            context.scheduler.schedule(
+                    SUSPENSION_CHECK_INTERVAL_MICROS, () -> awaitWallJumpCheck(check, wallOriginMicros));
+        }
     }
 
     private void pingNeighbors() {

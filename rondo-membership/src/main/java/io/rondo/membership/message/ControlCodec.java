@@ -10,8 +10,6 @@ import io.rondo.membership.message.ControlMessage.InitReply;
 import io.rondo.membership.message.ControlMessage.InitRequest;
 import io.rondo.membership.message.ControlMessage.JoinRefusal;
 import io.rondo.membership.message.ControlMessage.JoinRequest;
-import io.rondo.membership.message.ControlMessage.LagReply;
-import io.rondo.membership.message.ControlMessage.LagRequest;
 import io.rondo.membership.message.ControlMessage.Ping;
 import io.rondo.membership.message.ControlMessage.PingRequest;
 import io.rondo.membership.message.ControlMessage.Pong;
@@ -19,6 +17,7 @@ import io.rondo.membership.message.ControlMessage.ProgressReply;
 import io.rondo.membership.message.ControlMessage.ProgressRequest;
 import io.rondo.membership.message.ControlMessage.ResponseStatusReply;
 import io.rondo.membership.message.ControlMessage.ResponseStatusRequest;
+import io.rondo.membership.message.ControlMessage.Retired;
 import io.rondo.membership.message.ControlMessage.RevisionReply;
 import io.rondo.membership.message.ControlMessage.RevisionRequest;
 import io.rondo.membership.message.ControlMessage.SurveyReply;
@@ -43,6 +42,8 @@ import java.util.stream.Collectors;
 
 /** The wire format of control messages. New fields go at the end of a message, where older releases ignore them. */
 public final class ControlCodec {
+    private static final Format<Retired> RETIRED_FORMAT = new Format<>(Retired.class, (_, _) -> {}, _ -> new Retired());
+
     private record Format<T extends ControlMessage>(
             Class<T> type, BiConsumer<ByteBuf, T> writer, Function<ByteBuf, T> reader) {
         void write(ByteBuf buffer, ControlMessage message) {
@@ -208,22 +209,8 @@ public final class ControlCodec {
                             Wire.readList(buffer, input -> Map.entry(input.readInt(), input.readInt())).stream()
                                     .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, Math::max)))),
             new Format<>(DrainAcknowledgement.class, (_, _) -> {}, _ -> new DrainAcknowledgement()),
-            new Format<>(
-                    LagRequest.class,
-                    (buffer, request) -> buffer.writeLong(request.requestId()).writeInt(request.preparedEpoch()),
-                    buffer -> new LagRequest(buffer.readLong(), buffer.readInt())),
-            new Format<>(
-                    LagReply.class,
-                    (buffer, reply) -> {
-                        buffer.writeLong(reply.requestId()).writeInt(reply.preparedEpoch());
-                        Wire.writeList(buffer, reply.levels(), LagLevel::writeTo);
-                        Wire.writeList(buffer, reply.decreases(), LagDecrease::writeTo);
-                    },
-                    buffer -> new LagReply(
-                            buffer.readLong(),
-                            buffer.readInt(),
-                            Wire.readList(buffer, LagLevel::readFrom),
-                            Wire.readList(buffer, LagDecrease::readFrom))));
+            RETIRED_FORMAT,
+            RETIRED_FORMAT);
 
     private static final List<Class<?>> TYPES =
             FORMATS.stream().<Class<?>>map(Format::type).toList();

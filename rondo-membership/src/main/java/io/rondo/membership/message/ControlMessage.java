@@ -56,15 +56,8 @@ public sealed interface ControlMessage {
     /** Asks the receiver to ping the sender now, because only a {@link Pong} gives it the sender's cluster time. */
     record PingRequest() implements ControlMessage {}
 
-    /**
-     * Asks when the lag of cluster time has arisen.
-     *
-     * @param preparedEpoch the epoch in whose successor the sender will try to add gaps, or 0. The receiver stores the highest.
-     */
-    record LagRequest(long requestId, int preparedEpoch) implements ControlMessage {}
-
-    record LagReply(long requestId, int preparedEpoch, List<LagLevel> levels, List<LagDecrease> decreases)
-            implements ControlMessage {}
+    /** A message type of release 0.6.0 that is no longer used. It gets no answer. */
+    record Retired() implements ControlMessage {}
 
     /** Floods changes through the overlay, or repairs a status table whose digest differs. */
     record Announcement(List<Long> versions, List<NodeStatus> statuses) implements ControlMessage {}

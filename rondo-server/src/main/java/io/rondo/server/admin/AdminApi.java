@@ -107,9 +107,7 @@ public final class AdminApi {
             case "POST /admin/remove" -> changeNode(body, membership::remove);
             case "POST /admin/cancel" -> changeNode(body, membership::cancel);
             case "POST /admin/recover-range" -> recoverRanges(parseBody(body, RecoverRangeRequest.class));
-            case "POST /admin/step-clock" -> stepClock(parseBody(body, StepClockRequest.class), StepMode.WITH_MAJORITY);
-            case "POST /admin/step-clock-without-majority" ->
-                stepClock(parseBody(body, StepClockRequest.class), StepMode.WITHOUT_MAJORITY);
+            case "POST /admin/step-clock" -> stepClock(parseBody(body, StepClockRequest.class));
             case "POST /admin/superuser" -> setSuperuser(parseBody(body, SuperuserRequest.class));
             case "POST /admin/reload-faults" -> reloadFaults();
             case "GET /admin/backup/planned-ring" -> reportIfMember(membership.getState(), RingStatus::fromPlan);
@@ -207,10 +205,10 @@ public final class AdminApi {
                         .join());
     }
 
-    private HttpAnswer stepClock(StepClockRequest request, StepMode mode) {
+    private HttpAnswer stepClock(StepClockRequest request) {
         OptionalLong targetMicros = request.toTargetMicros();
-        return runOperation(callback ->
-                membership.stepClock(targetMicros, request.isExpiryAccepted() ? mode : StepMode.PREVIEW, callback));
+        return runOperation(callback -> membership.stepClock(
+                targetMicros, request.isExpiryAccepted() ? StepMode.APPLY : StepMode.PREVIEW, callback));
     }
 
     private static Node getNode(ClusterState state, String name) {

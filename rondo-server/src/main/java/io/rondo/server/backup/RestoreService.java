@@ -13,6 +13,7 @@ import io.rondo.protocol.api.ReadResult;
 import io.rondo.protocol.api.Register;
 import io.rondo.protocol.backup.RestoreCommand;
 import io.rondo.protocol.backup.WriteBlocks;
+import io.rondo.protocol.host.Clock;
 import io.rondo.protocol.ring.Ranges;
 import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Span;
@@ -37,12 +38,14 @@ public final class RestoreService {
     private final Register schema;
     private final Register roles;
     private final ClusterView cluster;
+    private final Clock clock;
 
-    public RestoreService(Database database, Register schema, Register roles, ClusterView cluster) {
+    public RestoreService(Database database, Register schema, Register roles, ClusterView cluster, Clock clock) {
         this.database = database;
         this.schema = schema;
         this.roles = roles;
         this.cluster = cluster;
+        this.clock = clock;
     }
 
     /** Installs the schema if none was ever written, since rows carry its table IDs. Then installs the roles, if any. */
@@ -50,6 +53,10 @@ public final class RestoreService {
 
         if (!cluster.getFeatureLevel().supportsRelease07()) {
             return AdminResult.refuse("a restore needs release 0.7.0 on every node");
+        }
+        // No TTL gives a cell that is dated within a gap both its write time and its expiry.
+        if (!clock.getGaps().gaps().isEmpty()) {
+            return AdminResult.refuse("'step-clock' has run on this cluster; restore into a newly created cluster");
         }
         Schema restored = metadata.decodeSchema();
         if (readRegister(schema).version() != 0

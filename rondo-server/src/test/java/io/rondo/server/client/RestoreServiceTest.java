@@ -9,6 +9,7 @@ import com.datastax.oss.protocol.internal.ProtocolConstants.ErrorCode;
 import com.datastax.oss.protocol.internal.response.result.Rows;
 import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.backup.WriteBlocks;
+import io.rondo.protocol.ring.ClockGaps;
 import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Write;
 import io.rondo.server.backup.BackupMetadata;
@@ -82,6 +83,15 @@ class RestoreServiceTest {
     }
 
     @Test
+    void clusterThatHasSteppedItsClockIsRefused() throws IOException {
+        cluster.clockGaps = new ClockGaps(List.of(new ClockGaps.Gap(2, 10, 30, 1000)));
+
+        assertThat(service.startRestore(metadata).message()).contains("'step-clock' has run");
+        assertThat(cluster.nodes.getFirst().schemaRegister.getCached().version())
+                .isZero();
+    }
+
+    @Test
     void eachStepWaitsForThePreviousOne() throws IOException {
         service.startRestore(metadata);
         assertThat(service.drainRange(new DrainRequest(0)).isAccepted()).isFalse();
@@ -122,8 +132,12 @@ class RestoreServiceTest {
         assertThat(service.finishRestore().isAccepted()).isTrue();
     }
 
-    private static RestoreService createService(TestCluster.TestNode node) {
+    private RestoreService createService(TestCluster.TestNode node) {
         return new RestoreService(
-                node, node.schemaRegister, new MemoryRegister(new AtomicReference<>(MemoryRegister.INITIAL)), node);
+                node,
+                node.schemaRegister,
+                new MemoryRegister(new AtomicReference<>(MemoryRegister.INITIAL)),
+                node,
+                cluster.clock);
     }
 }

@@ -25,6 +25,7 @@ import io.rondo.protocol.api.Register;
 import io.rondo.protocol.api.WriteOrigin;
 import io.rondo.protocol.api.WriteOrigin.ResponseStatus;
 import io.rondo.protocol.host.Clock;
+import io.rondo.protocol.ring.ClockGaps;
 import io.rondo.protocol.ring.FeatureLevel;
 import io.rondo.protocol.ring.Ranges;
 import io.rondo.protocol.row.Span;
@@ -61,7 +62,14 @@ final class TestCluster implements AutoCloseable {
 
     volatile LongSupplier clusterMicros = () -> System.currentTimeMillis() * 1000;
 
-    private final Clock clock = new Clock() {
+    volatile ClockGaps clockGaps = ClockGaps.NONE;
+
+    final Clock clock = new Clock() {
+        @Override
+        public ClockGaps getGaps() {
+            return clockGaps;
+        }
+
         @Override
         public long getClusterMicros() {
             return clusterMicros.getAsLong();

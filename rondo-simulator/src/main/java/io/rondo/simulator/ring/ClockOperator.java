@@ -56,7 +56,7 @@ public final class ClockOperator {
                 && cluster.getMachines().stream()
                         .allMatch(machine -> Math.abs(machine.getWallMicros() - trueMicros) < SECOND_MICROS)) {
             long targetMicros = trueMicros - lagMicros + random.nextLong(lagMicros) / 2;
-            membership.stepClock(OptionalLong.of(targetMicros), StepMode.WITH_MAJORITY, result -> {
+            membership.stepClock(OptionalLong.of(targetMicros), StepMode.APPLY, result -> {
                 environment.trace().log("ring", "clock step:", result);
                 cluster.countEvent(ClockEvent.CLOCK_STEP_ACCEPTED, result.isAccepted() ? 1 : 0);
                 cluster.countEvent(ClockEvent.CLOCK_STEP_REFUSED, result.isAccepted() ? 0 : 1);
