@@ -142,6 +142,11 @@ public final class AdminClient {
         return exchange(node, "/admin/" + name, request, OPERATION_TIMEOUT, answerType);
     }
 
+    /** Sends a GET that the node answers at once. */
+    public <T> T sendQuery(Address node, String name, Class<T> answerType) throws IOException {
+        return exchange(node, "/admin/" + name, null, QUERY_TIMEOUT, answerType);
+    }
+
     /** Statuses of all members, for those that answer. */
     public Map<Integer, NodeStatus> collectNodeStatuses(ClusterStatus cluster) {
         Map<Integer, NodeStatus> statuses = new ConcurrentHashMap<>();

@@ -10,6 +10,7 @@ import io.rondo.server.admin.ClusterStatus;
 import io.rondo.server.admin.RingStatus;
 import io.rondo.server.backup.BackupMetadata;
 import io.rondo.server.backup.LeaseRequest;
+import io.rondo.server.backup.TimeShift;
 import io.rondo.storage.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;

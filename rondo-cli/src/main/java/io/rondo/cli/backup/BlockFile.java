@@ -1,5 +1,6 @@
 package io.rondo.cli.backup;
 
+import io.rondo.archive.format.WriteSource;
 import io.rondo.protocol.backup.WriteBlocks;
 import io.rondo.protocol.row.Write;
 import io.rondo.storage.DurableFiles;
@@ -17,11 +18,6 @@ import java.util.HexFormat;
 
 /** A file of blocks of writes, each preceded by its length. An instance writes one such file. */
 final class BlockFile {
-    /** Receives the writes of a file in order. */
-    @FunctionalInterface
-    interface WriteVisitor {
-        void visitWrite(Write write) throws IOException, InterruptedException;
-    }
 
     private final Path file;
     private final MessageDigest digest = createDigest();
@@ -31,15 +27,15 @@ final class BlockFile {
         this.file = DurableFiles.createPrivateFile(file);
     }
 
-    static void readWrites(Path file, WriteVisitor visitor) throws IOException, InterruptedException {
+    static void readWrites(Path file, WriteSource.Visitor visitor) throws IOException, InterruptedException {
         readBlocks(file, false, visitor);
     }
 
-    static void readLastBlock(Path file, WriteVisitor visitor) throws IOException, InterruptedException {
+    static void readLastBlock(Path file, WriteSource.Visitor visitor) throws IOException, InterruptedException {
         readBlocks(file, true, visitor);
     }
 
-    private static void readBlocks(Path file, boolean isLastOnly, WriteVisitor visitor)
+    private static void readBlocks(Path file, boolean isLastOnly, WriteSource.Visitor visitor)
             throws IOException, InterruptedException {
         try (DataInputStream input = new DataInputStream(Files.newInputStream(file))) {
             for (long remainingBytes = Files.size(file); remainingBytes > 0; ) {

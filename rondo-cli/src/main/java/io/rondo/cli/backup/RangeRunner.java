@@ -12,6 +12,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 
 /** Runs a task for many ranges, {@code parallelism} at a time, and reports to {@code progress}. */
 public record RangeRunner(int parallelism, PrintWriter progress) {
@@ -30,17 +31,22 @@ public record RangeRunner(int parallelism, PrintWriter progress) {
 
     /** The first failure interrupts the other tasks, and is thrown once they have ended. */
     void runPhase(String phaseName, int rangeCount, RangeTask task) throws IOException, InterruptedException {
+        runTasks(phaseName, IntStream.generate(() -> 1).limit(rangeCount).toArray(), task);
+    }
+
+    /** The same for tasks of several ranges each. {@code task} receives an index of {@code rangeCounts}. */
+    void runTasks(String phaseName, int[] rangeCounts, RangeTask task) throws IOException, InterruptedException {
         ExecutorService executor = Executors.newFixedThreadPool(parallelism);
         try {
             CompletionService<Integer> completions = new ExecutorCompletionService<>(executor);
-            for (int index = 0; index < rangeCount; index++) {
-                int range = index;
+            for (int index = 0; index < rangeCounts.length; index++) {
+                int taskIndex = index;
                 var _ = completions.submit(() -> {
-                    task.processRange(range);
-                    return range;
+                    task.processRange(taskIndex);
+                    return rangeCounts[taskIndex];
                 });
             }
-            awaitCompletions(phaseName, rangeCount, completions);
+            awaitCompletions(phaseName, IntStream.of(rangeCounts).sum(), completions);
         } catch (ExecutionException e) {
             throw unwrapFailure(e);
         } finally {
@@ -89,8 +95,7 @@ public record RangeRunner(int parallelism, PrintWriter progress) {
         for (int finishedCount = 0; finishedCount < rangeCount; ) {
             Future<Integer> finished = completions.poll(reportNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
             if (finished != null) {
-                finished.get();
-                finishedCount++;
+                finishedCount += finished.get();
             }
             if (finishedCount == rangeCount || System.nanoTime() - reportNanos >= 0) {
                 progress.printf("%s: %d of %d ranges%n", phaseName, finishedCount, rangeCount);

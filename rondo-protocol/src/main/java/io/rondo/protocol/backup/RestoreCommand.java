@@ -11,11 +11,15 @@ import java.util.Arrays;
 import java.util.List;
 
 /** Writes rows of a backup without reading. The end of the restore raises the schema fence, which stops a late one. */
-public record RestoreCommand(List<Write> writes) implements Command {
+public record RestoreCommand(List<Write> writes, long schemaVersion) implements Command {
     /** A restore starts with the first write of the schema register. */
     public static final long SCHEMA_VERSION = 1;
 
     private static final byte TAG = (byte) 0xF1;
+
+    public RestoreCommand(List<Write> writes) {
+        this(writes, SCHEMA_VERSION);
+    }
 
     /** Decodes this command, and passes on all others to {@code other}. */
     public static CommandDecoder extendDecoder(CommandDecoder other) {
@@ -50,7 +54,7 @@ public record RestoreCommand(List<Write> writes) implements Command {
 
     @Override
     public long getSchemaVersion() {
-        return SCHEMA_VERSION;
+        return schemaVersion;
     }
 
     @Override

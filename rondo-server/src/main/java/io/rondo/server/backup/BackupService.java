@@ -45,7 +45,8 @@ public final class BackupService {
 
     /** Reads the registers linearizably. */
     public BackupMetadata readMetadata() throws IOException {
-        byte[] schemaBytes = addLosses(readRegister(schema).bytes());
+        byte[] schemaBytes =
+                addLosses(readRegister(schema).bytes(), ClusterStateCodec.decode(readRegister(clusterState)));
         byte[] roleBytes = readRegister(roles).bytes();
         return new BackupMetadata(
                 ranges.dataRangeCount(),
@@ -109,8 +110,8 @@ public final class BackupService {
     }
 
     /** The losses of the topology move into the schema, because a restored cluster has its own topology. */
-    private byte[] addLosses(byte[] schemaBytes) throws IOException {
-        ClusterState state = ClusterStateCodec.decode(readRegister(clusterState));
+    public static byte[] addLosses(byte[] schemaBytes, ClusterState state) {
+        Ranges ranges = state.topology().ranges();
         List<InheritedLoss> losses = state.topology().losses().stream()
                 .map(loss -> new InheritedLoss(loss.micros(), state.getFoundingMicros(), ranges, loss.ranges()))
                 .toList();

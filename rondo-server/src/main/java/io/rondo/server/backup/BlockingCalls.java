@@ -7,10 +7,11 @@ import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 
 /** Waits for asynchronous requests, and reports their failures as {@link IOException}. */
-final class BlockingCalls {
+public final class BlockingCalls {
     private static final long TIMEOUT_SECONDS = 30;
 
     private BlockingCalls() {}
@@ -24,7 +25,7 @@ final class BlockingCalls {
                 callback -> register.compareAndSet(expectedVersion, bytes, callback)));
     }
 
-    static <T> CompletableFuture<T> startRequest(Consumer<Callback<T>> request) {
+    public static <T> CompletableFuture<T> startRequest(Consumer<Callback<T>> request) {
         CompletableFuture<T> future = new CompletableFuture<>();
         request.accept(new Callback<>() {
             @Override
@@ -40,13 +41,15 @@ final class BlockingCalls {
         return future;
     }
 
-    static <T> T awaitResult(CompletableFuture<T> future) throws IOException {
+    public static <T> T awaitResult(CompletableFuture<T> future) throws IOException {
         try {
             return future.orTimeout(TIMEOUT_SECONDS, TimeUnit.SECONDS).join();
         } catch (CompletionException e) {
-            throw e.getCause() instanceof IOException failure
-                    ? failure
-                    : new IOException("no result after " + TIMEOUT_SECONDS + " s", e);
+            throw switch (e.getCause()) {
+                case IOException failure -> failure;
+                case TimeoutException _ -> new IOException("no result after " + TIMEOUT_SECONDS + " s", e);
+                case null, default -> new IOException(e.getMessage(), e);
+            };
         }
     }
 }

@@ -204,7 +204,8 @@ public final class EngineGroup implements EngineTransport.Receiver, EngineDirect
         return engines.get(loopIndex);
     }
 
-    private void runOnLoop(int loopIndex, Consumer<Engine> action) {
+    /** Passes one engine to {@code action} on its loop. */
+    public void runOnLoop(int loopIndex, Consumer<Engine> action) {
         loops.get(loopIndex).execute(() -> action.accept(engines.get(loopIndex)));
     }
 

@@ -1,11 +1,8 @@
-package io.rondo.cli.backup;
+package io.rondo.server.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.rondo.server.backup.BackupMetadata;
 import io.rondo.testing.KnownBug;
-import java.util.List;
-import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -39,18 +36,13 @@ class TimeShiftTest {
             long targetCluster,
             long targetCalendar,
             long restoreCommand) {
-        Manifest.FileDigest digest = new Manifest.FileDigest(0, "");
         long pointMicros = toMicros(sourceCluster);
-        Manifest manifest = new Manifest(
-                new UUID(0, 0),
-                pointMicros,
-                toMicros(backupCommand),
-                createMetadata(pointMicros, sourceCalendar == null ? 0 : toMicros(sourceCalendar)),
-                List.of(new Manifest.RangeFiles(pointMicros, digest, digest)));
+        BackupMetadata source = createMetadata(pointMicros, sourceCalendar == null ? 0 : toMicros(sourceCalendar));
         BackupMetadata target =
                 createMetadata(toMicros(ELAPSED_MINUTES + targetCluster), toMicros(ELAPSED_MINUTES + targetCalendar));
 
-        TimeShift shift = TimeShift.create(manifest, 0, target, toMicros(ELAPSED_MINUTES + restoreCommand));
+        TimeShift shift = TimeShift.create(
+                source, pointMicros, toMicros(backupCommand), target, toMicros(ELAPSED_MINUTES + restoreCommand));
 
         KnownBug.Assertion<RuntimeException> assertion =
                 () -> assertThat(target.clusterMicros() - (pointMicros + shift.micros()))

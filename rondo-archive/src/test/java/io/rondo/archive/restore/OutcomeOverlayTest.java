@@ -1,4 +1,4 @@
-package io.rondo.cli.backup;
+package io.rondo.archive.restore;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,4 +1,4 @@
-package io.rondo.cli.backup;
+package io.rondo.server.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,4 +1,4 @@
-package io.rondo.cli.backup;
+package io.rondo.archive.restore;
 
 import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Write;

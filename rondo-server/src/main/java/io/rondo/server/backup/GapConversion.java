@@ -1,4 +1,4 @@
-package io.rondo.cli.backup;
+package io.rondo.server.backup;
 
 import io.rondo.cql.row.Cell;
 import io.rondo.cql.row.RowEncoder;
@@ -7,7 +7,7 @@ import io.rondo.protocol.ring.ClockGaps;
 import java.util.stream.LongStream;
 
 /** Changes the TTL of restored cells so that the clock gaps of the target give the expiry that those of the source gave. */
-record GapConversion(ClockGaps source, ClockGaps target) {
+public record GapConversion(ClockGaps source, ClockGaps target) {
     private static final long MICROS_PER_SECOND = 1_000_000;
 
     /** @param shiftMicros by which the write times of the table row {@code encoded} have already been moved */

@@ -1,0 +1,175 @@
+package io.rondo.archive.catalog;
+
+import io.rondo.archive.format.BaseKey;
+import io.rondo.archive.format.ClockSample;
+import io.rondo.archive.store.ObjectStore;
+import io.rondo.protocol.ring.Ranges;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The contents of an archive at one listing. It trusts no writer: a time is restorable only if the intervals of every range join up to it. */
+public final class Catalog {
+    /** A younger hole in the log may just be waiting for another node's upload, or for the takeover by another replica. */
+    private static final long GAP_AGE_MICROS = 20_000_000;
+
+    private static final int MAX_NAMED_OBJECTS = 10;
+
+    final List<Segment> segments;
+    final List<RangeLog> rangeLogs;
+    /** Every listed object of the log and the base copies, needed or not. */
+    final List<ObjectStore.StoredObject> objects;
+
+    private final List<String> problems;
+    private final CalendarMap calendar;
+    private final List<Window> windows;
+
+    Catalog(
+            Ranges ranges,
+            List<Segment> segments,
+            List<Base> bases,
+            List<ObjectStore.StoredObject> objects,
+            List<String> problems) {
+        this.segments = segments;
+        this.objects = objects;
+        this.problems = problems;
+        List<List<RangeLog.Piece>> piecesByRange = Stream.<List<RangeLog.Piece>>generate(ArrayList::new)
+                .limit(ranges.getCount())
+                .toList();
+        for (Segment segment : segments) {
+            segment.intervals()
+                    .forEach(
+                            interval -> piecesByRange.get(interval.range()).add(new RangeLog.Piece(interval, segment)));
+        }
+        Map<Integer, List<Base>> basesByRange = bases.stream()
+                .collect(Collectors.groupingBy(base -> base.interval().range()));
+        rangeLogs = IntStream.range(0, ranges.getCount())
+                .mapToObj(range -> new RangeLog(basesByRange.getOrDefault(range, List.of()), piecesByRange.get(range)))
+                .toList();
+        windows = rangeLogs.stream()
+                .map(RangeLog::listWindows)
+                .reduce(Window::intersectAll)
+                .orElseThrow();
+        calendar = new CalendarMap(
+                ClockSample.selectChanges(segments.stream().flatMap(segment -> segment.clockSamples().stream())));
+    }
+
+    /** The points to which the whole cluster can be restored, in ascending order. */
+    public List<Window> getWindows() {
+        return windows;
+    }
+
+    public CalendarMap getCalendar() {
+        return calendar;
+    }
+
+    /** A message for each object that is known to be missing or damaged. */
+    public List<String> getProblems() {
+        return problems;
+    }
+
+    public long countBytes() {
+        return objects.stream().mapToLong(ObjectStore.StoredObject::size).sum();
+    }
+
+    /** The times of which the log of some range lacks writes, in ascending order. */
+    public List<Window> listGaps(long nowMicros) {
+        return Window.joinAll(rangeLogs.stream()
+                .filter(log -> !log.getBases().isEmpty())
+                .flatMap(log -> streamGaps(log, log.getBases().getFirst(), nowMicros)));
+    }
+
+    /** The ranges whose newest base copy is older than {@code minMicros}, or is followed by a gap. */
+    public BitSet findRangesNeedingBase(long minMicros, long nowMicros) {
+        BitSet ranges = new BitSet();
+        for (int range = 0; range < rangeLogs.size(); range++) {
+            List<Base> bases = rangeLogs.get(range).getBases();
+            ranges.set(
+                    range,
+                    bases.isEmpty()
+                            || bases.getLast().getFirstPointMicros() < minMicros
+                            || streamGaps(rangeLogs.get(range), bases.getLast(), nowMicros)
+                                    .findAny()
+                                    .isPresent());
+        }
+        return ranges;
+    }
+
+    /** The point of {@code time}, which may not be restorable, or else the latest restorable point. */
+    public long resolvePoint(@Nullable Instant time) throws IOException {
+        if (time == null) {
+            if (windows.isEmpty()) {
+                int range = IntStream.range(0, rangeLogs.size())
+                        .filter(index -> rangeLogs.get(index).listWindows().isEmpty())
+                        .findFirst()
+                        .orElse(-1);
+                throw createRefusal(
+                        "the archive is incomplete",
+                        range < 0 ? "its ranges have no time in common" : describeLack(range, Long.MAX_VALUE),
+                        0);
+            }
+            return windows.getLast().lastMicros();
+        }
+        long pointMicros = calendar.toClusterMicros(time);
+        // Each date within a reported window must be restorable, although the offset of the calendar varies.
+        return windows.reversed().stream()
+                .filter(window -> !time.isBefore(calendar.toInstant(window.firstMicros()))
+                        && !time.isAfter(calendar.toInstant(window.lastMicros())))
+                .mapToLong(window -> window.findNearestPoint(pointMicros))
+                .findFirst()
+                .orElse(pointMicros);
+    }
+
+    /** Fails with the cause and the nearest restorable time, if the archive lacks something that the range needs */
+    public RangePlan createPlan(int range, long pointMicros) throws IOException {
+        return rangeLogs
+                .get(range)
+                .createPlan(pointMicros)
+                .orElseThrow(() -> createRefusal(
+                        calendar.toInstant(pointMicros) + " cannot be restored",
+                        describeLack(range, pointMicros),
+                        pointMicros));
+    }
+
+    private static Stream<Window> streamGaps(RangeLog log, Base base, long nowMicros) {
+        return log.listHolesAfter(base).stream().filter(hole -> hole.lastMicros() < nowMicros - GAP_AGE_MICROS);
+    }
+
+    private String describeLack(int range, long pointMicros) {
+        RangeLog log = rangeLogs.get(range);
+        List<Base> earlierBases = log.getBases().stream()
+                .filter(base -> base.getFirstPointMicros() <= pointMicros)
+                .toList();
+        if (earlierBases.isEmpty()) {
+            return log.getBases().isEmpty()
+                    ? "the base copy %s* is missing".formatted(BaseKey.formatRangePrefix(range))
+                    : "it precedes the oldest base copy of range " + range;
+        }
+        Base base = earlierBases.getLast();
+        long endMicros = log.findWindow(base).map(Window::lastMicros).orElse(base.getFirstPointMicros());
+        return "the log of range %d does not continue after %s".formatted(range, calendar.toInstant(endMicros));
+    }
+
+    private IOException createRefusal(String summary, String cause, long pointMicros) {
+        String advice = windows.stream()
+                .map(window -> window.findNearestPoint(pointMicros))
+                .min(Comparator.comparingLong(micros -> Math.abs(micros - pointMicros)))
+                .map(micros -> "the nearest restorable time is " + calendar.toInstant(micros))
+                .orElse("no time is restorable");
+        return new IOException(Stream.of(
+                        Stream.of(summary + ": " + cause),
+                        problems.stream().limit(MAX_NAMED_OBJECTS),
+                        Stream.of(advice))
+                .flatMap(Function.identity())
+                .collect(Collectors.joining("; ")));
+    }
+}

@@ -1,0 +1,135 @@
+package io.rondo.archive.catalog;
+
+import static java.util.Objects.requireNonNull;
+
+import io.rondo.archive.format.Archive;
+import io.rondo.archive.format.BaseKey;
+import io.rondo.archive.format.ObjectIndex;
+import io.rondo.archive.format.SegmentKey;
+import io.rondo.archive.format.UnreadableObjectException;
+import io.rondo.archive.store.ObjectStore;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+
+/** Lists an archive. Objects never change, so it reads the index of each segment once. Thread-safe. */
+public final class CatalogLoader {
+    private static final int PARALLELISM = 16;
+
+    private final Archive archive;
+    private final Map<String, String> damageByKey = new ConcurrentSkipListMap<>();
+    private Map<SegmentKey, Segment> segmentsByKey = Map.of();
+
+    public CatalogLoader(Archive archive) {
+        this.archive = archive;
+    }
+
+    /** Leaves the object of {@code failure} out of later catalogs, and returns false if it already was. */
+    public boolean excludeObject(UnreadableObjectException failure) {
+        return damageByKey.putIfAbsent(failure.getKey(), String.valueOf(failure.getMessage())) == null;
+    }
+
+    public synchronized Catalog loadCatalog() throws IOException {
+        archive.checkPresence();
+        List<ObjectStore.StoredObject> baseObjects = archive.getStore().list(BaseKey.PREFIX);
+        Map<SegmentKey, ObjectStore.StoredObject> logObjects = archive.listSegments(SegmentKey.PREFIX);
+        List<SegmentKey> keys = SegmentKey.selectCurrent(logObjects.keySet());
+        List<Segment> segments = loadSegments(keys, logObjects);
+        List<ObjectStore.StoredObject> objects = Stream.concat(baseObjects.stream(), logObjects.values().stream())
+                .toList();
+        List<String> problems = objects.stream()
+                .map(object -> damageByKey.get(object.key()))
+                .filter(Objects::nonNull)
+                .collect(Collectors.toCollection(ArrayList::new));
+        addMissingSegments(keys, problems);
+        List<Base> bases = assembleBases(baseObjects, problems);
+        return new Catalog(archive.getRanges(), segments, bases, objects, problems);
+    }
+
+    private List<Segment> loadSegments(List<SegmentKey> keys, Map<SegmentKey, ObjectStore.StoredObject> objects)
+            throws IOException {
+        Map<SegmentKey, Segment> loaded = new HashMap<>(segmentsByKey);
+        loaded.keySet().retainAll(Set.copyOf(keys));
+        List<SegmentKey> newKeys =
+                keys.stream().filter(key -> !loaded.containsKey(key)).toList();
+        try {
+            newKeys.stream()
+                    .gather(Gatherers.mapConcurrent(
+                            PARALLELISM, key -> tryLoadSegment(key, requireNonNull(objects.get(key)))))
+                    .flatMap(Optional::stream)
+                    .forEach(segment -> loaded.put(segment.key(), segment));
+        } catch (UncheckedIOException e) {
+            throw requireNonNull(e.getCause());
+        } finally {
+            segmentsByKey = loaded;
+        }
+        return keys.stream()
+                .map(loaded::get)
+                .filter(Objects::nonNull)
+                .filter(segment -> !damageByKey.containsKey(segment.object().key()))
+                .toList();
+    }
+
+    /** An index that failed is read again in each listing, because an operator may have repaired the object. */
+    private Optional<Segment> tryLoadSegment(SegmentKey key, ObjectStore.StoredObject object) {
+        try {
+            ObjectIndex index = ObjectIndex.read(archive, object);
+            damageByKey.remove(object.key());
+            return Optional.of(new Segment(key, object, index.listIntervals(), index.clockSamples()));
+        } catch (UnreadableObjectException e) {
+            excludeObject(e);
+            return Optional.empty();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private void addMissingSegments(List<SegmentKey> keys, List<String> problems) {
+        for (int index = 1; index < keys.size(); index++) {
+            SegmentKey previous = keys.get(index - 1);
+            SegmentKey key = keys.get(index);
+            if (key.stream().equals(previous.stream()) && key.firstSequence() > previous.lastSequence() + 1) {
+                problems.add(describeMissing(
+                        new SegmentKey(key.stream(), previous.lastSequence() + 1, key.firstSequence() - 1).toString()));
+            }
+        }
+    }
+
+    private List<Base> assembleBases(List<ObjectStore.StoredObject> objects, List<String> problems) {
+        Map<String, ObjectStore.StoredObject> objectsByKey =
+                objects.stream().collect(Collectors.toMap(ObjectStore.StoredObject::key, Function.identity()));
+        List<Base> bases = new ArrayList<>();
+        for (ObjectStore.StoredObject object : objects) {
+            BaseKey.tryParse(object.key()).filter(BaseKey::isLast).ifPresent(lastKey -> {
+                List<String> partKeys = lastKey.partIndex() == 0 ? List.of(object.key()) : lastKey.listPartKeys();
+                partKeys.stream()
+                        .filter(key -> !objectsByKey.containsKey(key))
+                        .map(this::describeMissing)
+                        .forEach(problems::add);
+                if (partKeys.stream().allMatch(key -> objectsByKey.containsKey(key) && !damageByKey.containsKey(key))) {
+                    bases.add(new Base(
+                            lastKey.interval(),
+                            partKeys.stream()
+                                    .map(key -> requireNonNull(objectsByKey.get(key)))
+                                    .toList()));
+                }
+            });
+        }
+        return bases;
+    }
+
+    private String describeMissing(String key) {
+        return archive.getStore().formatLocation(key) + " is missing";
+    }
+}

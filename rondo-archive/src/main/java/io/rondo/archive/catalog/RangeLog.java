@@ -1,0 +1,98 @@
+package io.rondo.archive.catalog;
+
+import io.rondo.protocol.txn.LogInterval;
+import io.rondo.protocol.txn.Timestamp;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+
+/** The base copies and the archived intervals of one range. */
+final class RangeLog {
+    /** An interval that {@code segment} has. */
+    record Piece(LogInterval interval, Segment segment) {}
+
+    private final List<Base> bases;
+    private final List<Piece> pieces;
+    /** The union of the pieces. */
+    private final List<LogInterval> runs;
+
+    RangeLog(List<Base> bases, List<Piece> pieces) {
+        this.bases = bases.stream()
+                .sorted(Comparator.comparingLong(Base::getFirstPointMicros))
+                .toList();
+        this.pieces = pieces;
+        this.runs = LogInterval.joinAll(pieces.stream().map(Piece::interval));
+    }
+
+    /** Oldest first. */
+    List<Base> getBases() {
+        return bases;
+    }
+
+    List<Window> listWindows() {
+        return Window.joinAll(bases.stream().flatMap(base -> findWindow(base).stream()));
+    }
+
+    /** The points that {@code base} and the log that joins it can restore. */
+    Optional<Window> findWindow(Base base) {
+        LogInterval scan = base.interval();
+        return runs.stream()
+                .filter(run ->
+                        run.hasSameLog(scan) && run.contains(scan.fromMicros()) && run.toMicros() >= scan.toMicros())
+                .map(run -> new Window(base.getFirstPointMicros(), Timestamp.toClusterMicros(run.toMicros())))
+                .filter(window -> window.firstMicros() <= window.lastMicros())
+                .findFirst();
+    }
+
+    /** The times after the start of {@code base} whose outcomes the log lacks, although it has later ones. */
+    List<Window> listHolesAfter(Base base) {
+        List<Window> holes = new ArrayList<>();
+        LogInterval reached = base.interval().withEnd(base.interval().fromMicros());
+        for (LogInterval run : runs) {
+            boolean isLaterLog = run.lossEpoch() > reached.lossEpoch();
+            if (isLaterLog || (run.hasSameLog(reached) && run.toMicros() > reached.toMicros())) {
+                if (isLaterLog || run.fromMicros() > reached.toMicros()) {
+                    long endMicros = Timestamp.toClusterMicros(run.fromMicros());
+                    holes.add(
+                            new Window(Math.min(endMicros, Timestamp.toClusterMicros(reached.toMicros())), endMicros));
+                }
+                reached = run;
+            }
+        }
+        return holes;
+    }
+
+    /** Starts at the newest base copy that can restore {@code pointMicros}. */
+    Optional<RangePlan> createPlan(long pointMicros) {
+        return bases.reversed().stream()
+                .filter(base -> findWindow(base)
+                        .filter(window -> window.contains(pointMicros))
+                        .isPresent())
+                .findFirst()
+                .map(base ->
+                        new RangePlan(base.interval().range(), base.parts(), listSteps(base.interval(), pointMicros)));
+    }
+
+    private List<RangePlan.Step> listSteps(LogInterval scan, long pointMicros) {
+        List<RangePlan.Step> steps = new ArrayList<>();
+        long reachedMicros = scan.fromMicros();
+        for (Piece piece : pieces.stream()
+                .sorted(Comparator.comparing(Piece::interval, LogInterval.ORDER))
+                .toList()) {
+            boolean isNeeded =
+                    reachedMicros < scan.toMicros() || Timestamp.toClusterMicros(reachedMicros) < pointMicros;
+            if (isNeeded
+                    && piece.interval().hasSameLog(scan)
+                    && piece.interval().contains(reachedMicros)) {
+                steps.add(new RangePlan.Step(
+                        piece.segment().object(),
+                        scan.lossEpoch(),
+                        reachedMicros,
+                        piece.interval().toMicros()));
+                reachedMicros = piece.interval().toMicros();
+            }
+        }
+        return steps;
+    }
+}

@@ -1,0 +1,18 @@
+package io.rondo.archive.catalog;
+
+import io.rondo.archive.store.ObjectStore;
+import java.util.List;
+
+/**
+ * The objects that restore one range to one point.
+ *
+ * @param steps adjacent intervals, from the start of the base copy's up to the point or beyond
+ */
+public record RangePlan(int range, List<ObjectStore.StoredObject> baseParts, List<Step> steps) {
+    /** An interval of the log, and a segment that has all of it. */
+    public record Step(ObjectStore.StoredObject segment, int lossEpoch, long fromMicros, long toMicros) {}
+
+    public long countBaseBytes() {
+        return baseParts.stream().mapToLong(ObjectStore.StoredObject::size).sum();
+    }
+}

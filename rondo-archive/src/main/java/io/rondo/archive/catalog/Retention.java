@@ -1,0 +1,95 @@
+package io.rondo.archive.catalog;
+
+import io.rondo.archive.format.BaseKey;
+import io.rondo.archive.format.SegmentKey;
+import io.rondo.archive.store.ObjectStore;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** Finds the objects that no retained point needs. */
+public final class Retention {
+    private Retention() {}
+
+    /** The segments whose contents a merged segment of {@code catalog} has. */
+    public static Set<String> findMergedSegments(Catalog catalog) {
+        Map<String, List<SegmentKey>> keysByStream = catalog.segments.stream()
+                .map(Segment::key)
+                .filter(key -> key.lastSequence() > key.firstSequence())
+                .collect(Collectors.groupingBy(SegmentKey::stream));
+        return catalog.objects.stream()
+                .map(ObjectStore.StoredObject::key)
+                .filter(name -> SegmentKey.tryParse(name)
+                        .filter(key -> keysByStream.getOrDefault(key.stream(), List.of()).stream()
+                                .anyMatch(merged -> !merged.equals(key)
+                                        && merged.firstSequence() <= key.firstSequence()
+                                        && key.lastSequence() <= merged.lastSequence()))
+                        .isPresent())
+                .collect(Collectors.toSet());
+    }
+
+    /**
+     * The keys to delete, in that order. The period ends at the latest restorable point and not at the present, so an archive that
+     * has stopped growing loses nothing.
+     */
+    public static List<String> findExpiredObjects(Catalog catalog, long retentionMicros) {
+        if (catalog.getWindows().isEmpty()) {
+            return List.of();
+        }
+        long horizonMicros = catalog.getWindows().getLast().lastMicros() - retentionMicros;
+        Set<String> expiredKeys = new LinkedHashSet<>();
+        long[] logStartsMicros = catalog.rangeLogs.stream()
+                .mapToLong(log -> expireBases(log, horizonMicros, expiredKeys))
+                .toArray();
+        for (ObjectStore.StoredObject object : catalog.objects) {
+            // These include the parts of scans that have failed.
+            BaseKey.tryParse(object.key())
+                    .map(BaseKey::interval)
+                    .filter(scan ->
+                            scan.range() < logStartsMicros.length && scan.fromMicros() < logStartsMicros[scan.range()])
+                    .ifPresent(_ -> expiredKeys.add(object.key()));
+        }
+        // A stream loses only its first segments, so that a hole in its sequence always means a missing object.
+        Set<String> retainedStreams = new HashSet<>();
+        for (Segment segment : catalog.segments) {
+            if (segment.intervals().stream()
+                    .anyMatch(interval -> interval.toMicros() > logStartsMicros[interval.range()])) {
+                retainedStreams.add(segment.key().stream());
+            } else if (!retainedStreams.contains(segment.key().stream())) {
+                expiredKeys.add(segment.object().key());
+            }
+        }
+        return List.copyOf(expiredKeys);
+    }
+
+    /**
+     * Expires the base copies before the newest usable one that starts by {@code horizonMicros}, unless they reach further.
+     *
+     * @return the start of the log that the remaining ones need
+     */
+    private static long expireBases(RangeLog log, long horizonMicros, Set<String> expiredKeys) {
+        Window anchor = log.getBases().reversed().stream()
+                .flatMap(base -> log.findWindow(base).stream())
+                .filter(window -> window.firstMicros() <= horizonMicros)
+                .findFirst()
+                .orElse(null);
+        if (anchor == null) {
+            return 0;
+        }
+        long logStartMicros = Long.MAX_VALUE;
+        for (Base base : log.getBases()) {
+            boolean reachesFurther = log.findWindow(base)
+                    .filter(window -> window.lastMicros() > anchor.lastMicros())
+                    .isPresent();
+            if (reachesFurther || base.getFirstPointMicros() >= anchor.firstMicros()) {
+                logStartMicros = Math.min(logStartMicros, base.interval().fromMicros());
+            } else {
+                base.parts().reversed().forEach(part -> expiredKeys.add(part.key()));
+            }
+        }
+        return logStartMicros;
+    }
+}

@@ -1,0 +1,133 @@
+package io.rondo.archive.format;
+
+import io.rondo.archive.store.MissingObjectException;
+import io.rondo.archive.store.TruncatedObjectException;
+import io.rondo.protocol.txn.LogInterval;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/** Reads consecutive ranges from a log segment or a part of a base copy, in ascending order. */
+public final class ObjectReader {
+    private static final int MAX_FETCH_BYTES = 4 << 20;
+
+    /** A fetch continues into later ranges up to this size. That part stays in memory while other objects are read. */
+    private static final int READ_AHEAD_BYTES = 128 << 10;
+
+    /** Receives the contents of one interval. */
+    @FunctionalInterface
+    public interface ExtentVisitor {
+        void visitExtent(LogInterval interval, byte[] contents) throws IOException, InterruptedException;
+    }
+
+    private final Archive archive;
+    private final String key;
+    private final Map<Integer, List<ObjectIndex.Extent>> extentsByRange;
+    private final long[] blockOffsets;
+    private final int endBlockIndex;
+    private byte[] fetched = new byte[0];
+    private long fetchedOffset;
+    private byte[] decoded = new byte[0];
+    private int decodedBlockIndex = -1;
+
+    public ObjectReader(Archive archive, String key, ObjectIndex index, IntPredicate rangeFilter) {
+        this.archive = archive;
+        this.key = key;
+        List<ObjectIndex.Extent> extents = index.extents().stream()
+                .filter(extent -> rangeFilter.test(extent.interval().range()))
+                .toList();
+        extentsByRange = extents.stream()
+                .sorted(Comparator.comparing(ObjectIndex.Extent::interval, LogInterval.ORDER))
+                .collect(Collectors.groupingBy(extent -> extent.interval().range()));
+        endBlockIndex = findEndBlockIndex(extents);
+        blockOffsets = new long[index.blockLengths().size() + 1];
+        for (int blockIndex = 0; blockIndex < index.blockLengths().size(); blockIndex++) {
+            blockOffsets[blockIndex + 1] =
+                    blockOffsets[blockIndex] + index.blockLengths().get(blockIndex);
+        }
+    }
+
+    /** Visits those extents of {@code range} that match {@code filter}, ordered by their intervals. */
+    public void readRange(int range, Predicate<LogInterval> filter, ExtentVisitor visitor)
+            throws IOException, InterruptedException {
+        List<ObjectIndex.Extent> extents = extentsByRange.getOrDefault(range, List.of()).stream()
+                .filter(extent -> filter.test(extent.interval()))
+                .toList();
+        int rangeEndBlockIndex = findEndBlockIndex(extents);
+        for (ObjectIndex.Extent extent : extents) {
+            visitor.visitExtent(
+                    extent.interval(),
+                    extent.length() == 0
+                            ? new byte[0]
+                            : Arrays.copyOfRange(
+                                    readBlock(extent.blockIndex(), rangeEndBlockIndex),
+                                    extent.offset(),
+                                    extent.offset() + extent.length()));
+        }
+        if (fetched.length > READ_AHEAD_BYTES || decoded.length > READ_AHEAD_BYTES) {
+            fetched = new byte[0];
+            decoded = fetched;
+            decodedBlockIndex = -1;
+        }
+    }
+
+    static byte[] fetchBytes(Archive archive, String key, long offset, int length) throws IOException {
+        try {
+            return archive.getStore().get(key, offset, length);
+        } catch (MissingObjectException | TruncatedObjectException e) {
+            throw new UnreadableObjectException(key, String.valueOf(e.getMessage()));
+        }
+    }
+
+    /** The descriptor has proved the encryption key right, so every failure is damage. */
+    static byte[] decodeBlock(Archive archive, String key, byte[] block) throws UnreadableObjectException {
+        try {
+            return archive.getCodec().decode(block);
+        } catch (IOException e) {
+            throw createDamageException(archive, key, String.valueOf(e.getMessage()));
+        }
+    }
+
+    static UnreadableObjectException createDamageException(Archive archive, String key, String reason) {
+        return new UnreadableObjectException(key, archive.getStore().formatLocation(key) + " is damaged: " + reason);
+    }
+
+    private byte[] readBlock(int blockIndex, int rangeEndBlockIndex) throws IOException {
+        if (blockIndex != decodedBlockIndex) {
+            if (blockOffsets[blockIndex] < fetchedOffset
+                    || blockOffsets[blockIndex + 1] > fetchedOffset + fetched.length) {
+                fetchBlocks(blockIndex, rangeEndBlockIndex);
+            }
+            decoded = decodeBlock(
+                    archive, key, Arrays.copyOfRange(fetched, (int) (blockOffsets[blockIndex] - fetchedOffset), (int)
+                            (blockOffsets[blockIndex + 1] - fetchedOffset)));
+            decodedBlockIndex = blockIndex;
+        }
+        return decoded;
+    }
+
+    private void fetchBlocks(int firstIndex, int rangeEndBlockIndex) throws IOException {
+        long offset = blockOffsets[firstIndex];
+        int endIndex = firstIndex + 1;
+        while (endIndex < endBlockIndex
+                && blockOffsets[endIndex + 1] - offset
+                        <= (endIndex < rangeEndBlockIndex ? MAX_FETCH_BYTES : READ_AHEAD_BYTES)) {
+            endIndex++;
+        }
+        fetched = fetchBytes(archive, key, offset, (int) (blockOffsets[endIndex] - offset));
+        fetchedOffset = offset;
+    }
+
+    private static int findEndBlockIndex(List<ObjectIndex.Extent> extents) {
+        return extents.stream()
+                .filter(extent -> extent.length() > 0)
+                .mapToInt(extent -> extent.blockIndex() + 1)
+                .max()
+                .orElse(0);
+    }
+}

@@ -1,0 +1,265 @@
+package io.rondo.archive;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.rondo.archive.catalog.ArchiveContents;
+import io.rondo.archive.catalog.Catalog;
+import io.rondo.archive.catalog.CatalogLoader;
+import io.rondo.archive.catalog.RangePlan;
+import io.rondo.archive.catalog.Retention;
+import io.rondo.archive.catalog.Window;
+import io.rondo.archive.format.Archive;
+import io.rondo.archive.format.BaseKey;
+import io.rondo.archive.format.ClockSample;
+import io.rondo.archive.format.ExtentCodec;
+import io.rondo.archive.format.ObjectWriter;
+import io.rondo.archive.format.SegmentKey;
+import io.rondo.archive.format.SegmentMerger;
+import io.rondo.archive.restore.PlanReader;
+import io.rondo.archive.restore.RowMerger;
+import io.rondo.protocol.archive.LogEntry;
+import io.rondo.protocol.ring.Ranges;
+import io.rondo.protocol.row.Keys;
+import io.rondo.protocol.row.Row;
+import io.rondo.protocol.row.Write;
+import io.rondo.protocol.txn.LogInterval;
+import io.rondo.protocol.txn.Timestamp;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Archives of two ranges and the metadata range. Each has one row, which a transaction in every second sets to that second. */
+class ArchiveTest {
+    private static final Ranges RANGES = new Ranges(2);
+    private static final long SECOND = 1_000_000;
+    private static final UUID CLUSTER_ID = new UUID(1, 2);
+
+    @TempDir
+    private Path directory;
+
+    private final Map<Integer, Long> lastSequences = new HashMap<>();
+    private Archive archive;
+    private int lossEpoch;
+    private long calendarOffsetMicros;
+
+    @BeforeEach
+    void createArchive() throws IOException {
+        archive = Archive.openForCluster(getLocation(), "", CLUSTER_ID, RANGES);
+        archive.createIfAbsent();
+    }
+
+    @Test
+    void overlappingSegmentsOfSeveralNodesRestoreEveryPoint() throws Exception {
+        writeBases(10, 12);
+        writeSegment(1, 8, 15);
+        writeSegment(2, 13, 20);
+        writeSegment(1, 15, 17);
+        writeSegment(3, 20, 25);
+        assertThat(loadCatalog().getWindows()).containsExactly(createWindow(12, 25));
+        assertRestorable(12, 25);
+        assertThatThrownBy(() -> restoreValue(0, 11))
+                .hasMessageContainingAll("precedes the oldest base copy", "time is 1970-01-01T00:00:12Z");
+        assertThatThrownBy(() -> restoreValue(0, 26)).hasMessageContaining("time is 1970-01-01T00:00:25Z");
+    }
+
+    @Test
+    void missingSegmentIsNamedAndNeedsNewBases() throws Exception {
+        writeBases(10, 12);
+        writeSegment(1, 10, 15);
+        String missingKey = writeSegment(1, 15, 20);
+        writeSegment(1, 20, 60);
+        archive.getStore().delete(missingKey);
+        assertThatThrownBy(() -> restoreValue(0, 22))
+                .hasMessageContainingAll(missingKey + " is missing", "time is 1970-01-01T00:00:15Z");
+        assertThat(loadCatalog().listGaps(60 * SECOND)).containsExactly(createWindow(15, 20));
+        assertThat(loadCatalog().findRangesNeedingBase(0, 60 * SECOND).cardinality())
+                .isEqualTo(3);
+
+        writeBases(40, 41);
+        assertThat(loadCatalog().getWindows()).containsExactly(createWindow(12, 15), createWindow(41, 60));
+        assertThat(loadCatalog().findRangesNeedingBase(0, 60 * SECOND).isEmpty())
+                .isTrue();
+        assertThat(loadCatalog().listGaps(60 * SECOND)).containsExactly(createWindow(15, 20));
+    }
+
+    @Test
+    void logDoesNotJoinAcrossRecoveryWithDataLoss() throws Exception {
+        writeBases(10, 12);
+        writeSegment(1, 10, 20);
+        lossEpoch = 5;
+        writeSegment(2, 18, 60);
+        assertThat(loadCatalog().getWindows()).containsExactly(createWindow(12, 20));
+        assertThat(loadCatalog().listGaps(60 * SECOND)).hasSize(1);
+    }
+
+    @Test
+    void everyAlteredByteAndEveryTruncationIsNamed() throws Exception {
+        writeBases(10, 12);
+        String key = writeSegment(1, 10, 15);
+        byte[] original = archive.getStore().get(key);
+        for (int index = 0; index < original.length; index++) {
+            byte[] altered = original.clone();
+            altered[index] ^= 0x40;
+            for (byte[] contents : List.of(altered, Arrays.copyOf(original, index))) {
+                Files.write(directory.resolve("store").resolve(key), contents);
+                assertThatThrownBy(() -> restoreValue(0, 15)).hasMessageContaining(key + " is damaged");
+            }
+        }
+    }
+
+    @Test
+    void mergedSegmentReplacesItsInputs() throws Exception {
+        writeBases(10, 12);
+        for (int second = 10; second < 50; second++) {
+            // A node repeats an interval if its engine has not yet learned that it is sealed.
+            writeSegment(1, second % 7 == 0 ? second - 3 : second, second + 1);
+        }
+        SegmentMerger merger = new SegmentMerger(archive, directory.resolve("merge"));
+        merger.mergeSegments(1, SegmentMerger.FAN_IN - 1);
+        assertThat(Retention.findMergedSegments(loadCatalog())).isEmpty();
+        merger.mergeSegments(1, Long.MAX_VALUE);
+        archive.deleteObjects(List.copyOf(Retention.findMergedSegments(loadCatalog())));
+        assertThat(archive.listSegments(SegmentKey.PREFIX)).hasSize(40 - SegmentMerger.FAN_IN + 1);
+        assertThat(loadCatalog().getProblems()).isEmpty();
+        assertRestorable(12, 50);
+    }
+
+    @Test
+    void retentionKeepsEveryPointOfItsPeriod() throws Exception {
+        for (int second = 10; second < 100; second += 5) {
+            if (second != 40) {
+                writeSegment(second % 2, second, second + 5);
+            }
+        }
+        for (int second : List.of(10, 25, 39, 50, 80)) {
+            writeBases(second, second + 3);
+        }
+        List<Window> windows = loadCatalog().getWindows();
+        assertThat(windows).containsExactly(createWindow(13, 40), createWindow(53, 100));
+        for (int horizon = 0; horizon <= 100; horizon += 4) {
+            archive.deleteObjects(Retention.findExpiredObjects(loadCatalog(), (100 - horizon) * SECOND));
+            assertThat(loadCatalog().getProblems()).isEmpty();
+            assertRestorable(Math.max(13, horizon), 40);
+            assertRestorable(Math.max(53, horizon), 100);
+        }
+        assertThat(archive.getStore().list(BaseKey.PREFIX)).hasSize(3);
+        assertThat(archive.listSegments(SegmentKey.PREFIX)).hasSize(4);
+    }
+
+    @Test
+    void dateAfterAnUncountedOutageMapsToClusterTime() throws Exception {
+        writeBases(10, 12);
+        writeSegment(1, 10, 20);
+        calendarOffsetMicros = 1000 * SECOND;
+        writeSegment(1, 20, 30);
+        Catalog catalog = loadCatalog();
+        assertThat(catalog.resolvePoint(Instant.ofEpochSecond(15))).isEqualTo(15 * SECOND);
+        assertThat(catalog.resolvePoint(Instant.ofEpochSecond(500))).isEqualTo(20 * SECOND);
+        assertThat(catalog.resolvePoint(Instant.ofEpochSecond(1025))).isEqualTo(25 * SECOND);
+        assertThat(ArchiveContents.fromCatalog(catalog, 0).latestTime())
+                .isEqualTo(Instant.ofEpochSecond(1030).toString());
+    }
+
+    @Test
+    void otherClusterAndOtherKeyAreRefused() throws IOException {
+        assertThatThrownBy(() -> Archive.openForCluster(getLocation(), "", new UUID(3, 4), RANGES)
+                        .createIfAbsent())
+                .hasMessageContaining("another cluster");
+        String keyFile =
+                Files.writeString(directory.resolve("key"), "ab".repeat(32)).toString();
+        String otherKeyFile = Files.writeString(directory.resolve("other-key"), "cd".repeat(32))
+                .toString();
+        assertThatThrownBy(() -> Archive.openExisting(getLocation(), keyFile)).hasMessageContaining("is not encrypted");
+        String location = getLocation() + "-encrypted";
+        assertThatThrownBy(() -> Archive.openExisting(location, "")).hasMessageContaining("has no archive");
+        Archive.openForCluster(location, keyFile, CLUSTER_ID, RANGES).createIfAbsent();
+        assertThatThrownBy(() -> Archive.openExisting(location, "")).hasMessageContaining("is encrypted;");
+        assertThatThrownBy(() -> Archive.openExisting(location, otherKeyFile)).hasMessageContaining("another key");
+    }
+
+    private void assertRestorable(int firstSecond, int lastSecond) throws Exception {
+        for (int second = firstSecond; second <= lastSecond; second++) {
+            assertThat(restoreValue(second % RANGES.getCount(), second)).isEqualTo(second - 1);
+        }
+    }
+
+    /** Also checks that the log has no repeated, missing or reordered write. */
+    private int restoreValue(int range, int second) throws IOException, InterruptedException {
+        RangePlan plan = loadCatalog().createPlan(range, second * SECOND);
+        PlanReader reader = new PlanReader(archive, List.of(plan), second * SECOND);
+        List<Integer> logged = new ArrayList<>();
+        reader.readLog(plan, write -> logged.add((int) ((Write.Put) write).value()[0]));
+        assertThat(logged)
+                .isEqualTo(IntStream.range((int) (plan.steps().getFirst().fromMicros() / SECOND), second)
+                        .boxed()
+                        .toList());
+        List<Write.Put> rows = new ArrayList<>();
+        RowMerger.mergeRows(
+                visitor -> reader.readBase(plan, visitor), visitor -> reader.readLog(plan, visitor), 1000, rows::add);
+        assertThat(rows).hasSize(1);
+        return rows.getFirst().value()[0];
+    }
+
+    private String writeSegment(int nodeId, int fromSecond, int toSecond) throws IOException {
+        long sequence = lastSequences.merge(nodeId, 0L, (last, _) -> last + 1);
+        String key = new SegmentKey(SegmentKey.formatStream(nodeId, 1), sequence, sequence).toString();
+        try (ObjectWriter writer = new ObjectWriter(archive, directory.resolve("object"))) {
+            for (int range = 0; range < RANGES.getCount(); range++) {
+                byte[] rowKey = createKey(range);
+                List<LogEntry> entries = IntStream.range(fromSecond, toSecond)
+                        .mapToObj(second -> new LogEntry(
+                                new Timestamp(second * SECOND, 1, second),
+                                List.of(new Write.Put(rowKey, new byte[] {(byte) second}))))
+                        .toList();
+                writer.addExtent(
+                        new LogInterval(range, lossEpoch, fromSecond * SECOND, toSecond * SECOND),
+                        ExtentCodec.encodeEntries(entries));
+            }
+            writer.finishObject(key, List.of(new ClockSample(fromSecond * SECOND, calendarOffsetMicros)));
+        }
+        archive.uploadFile(key, directory.resolve("object"));
+        return key;
+    }
+
+    private void writeBases(int fromSecond, int toSecond) throws IOException {
+        for (int range = 0; range < RANGES.getCount(); range++) {
+            LogInterval interval = new LogInterval(range, lossEpoch, fromSecond * SECOND, toSecond * SECOND);
+            String key = new BaseKey(interval, 7, 0, true).toString();
+            try (ObjectWriter writer = new ObjectWriter(archive, directory.resolve("object"))) {
+                writer.addExtent(interval, ExtentCodec.encodeRows(List.of(new Row(createKey(range), new byte[] {
+                    (byte) fromSecond
+                }))));
+                writer.finishObject(key, List.of());
+            }
+            archive.uploadFile(key, directory.resolve("object"));
+        }
+    }
+
+    private Catalog loadCatalog() throws IOException {
+        return new CatalogLoader(archive).loadCatalog();
+    }
+
+    private String getLocation() {
+        return "file://" + directory.resolve("store");
+    }
+
+    private static byte[] createKey(int range) {
+        return Keys.allocate(RANGES.getFirstToken(range), 1);
+    }
+
+    private static Window createWindow(int firstSecond, int lastSecond) {
+        return new Window(firstSecond * SECOND, lastSecond * SECOND);
+    }
+}

@@ -1,0 +1,94 @@
+package io.rondo.cli.backup;
+
+import io.rondo.cli.api.AdminClient;
+import io.rondo.cql.command.RequestId;
+import io.rondo.cql.horizon.Horizon;
+import io.rondo.cql.horizon.InheritedHorizon;
+import io.rondo.cql.schema.Schema;
+import io.rondo.cql.schema.SchemaCodec;
+import io.rondo.membership.state.Address;
+import io.rondo.server.admin.ClusterStatus;
+import io.rondo.server.backup.BackupMetadata;
+import io.rondo.server.backup.DrainRequest;
+import io.rondo.server.backup.TimeShift;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+
+/** The cluster that a restore fills, and the steps that do not depend on where the rows come from. Thread-safe. */
+final class RestoreTarget {
+    /** The state of the cluster, which was read at {@code wallClockMicros}. */
+    record Snapshot(BackupMetadata metadata, long wallClockMicros) {}
+
+    final AdminClient client;
+    final NodeSelector nodes;
+
+    private final Address contact;
+    private final int nodeCount;
+
+    /** Asks {@code contact} without retries, so that a wrong host or credential fails at once. */
+    RestoreTarget(AdminClient unboundClient, Address contact) throws IOException {
+        ClusterStatus cluster = unboundClient.getClusterStatus(contact);
+        List<Address> addresses = cluster.nodes().stream()
+                .filter(ClusterStatus.Member::isUp)
+                .map(ClusterStatus.Member::getAdminAddress)
+                .toList();
+        this.client = unboundClient.bindToCluster(cluster.clusterId());
+        this.nodes = new NodeSelector(addresses);
+        this.contact = contact;
+        this.nodeCount = addresses.size();
+    }
+
+    int getNodeCount() {
+        return nodeCount;
+    }
+
+    Snapshot readSnapshot() throws IOException, InterruptedException {
+        BackupMetadata metadata = nodes.runWithRetries(
+                0, node -> client.sendRequest(node, "backup/metadata", null, BackupMetadata.class));
+        if (metadata.calendarMicros() == 0) {
+            throw new IOException(
+                    contact + " runs a release before 0.6.0; upgrade it, or restore with its own release");
+        }
+        return new Snapshot(metadata, TimeShift.readWallClockMicros());
+    }
+
+    /** Sends an idempotent request to the cluster until it succeeds, first to the node at {@code nodeIndex}. */
+    void sendStep(int nodeIndex, String step, Object request) throws IOException, InterruptedException {
+        nodes.runWithRetries(nodeIndex, node -> client.runOperation(node, "restore/" + step, request));
+    }
+
+    /** Installs the schema and the roles. The horizons move into the schema, because the new cluster may have other ranges and lower timestamps. */
+    void startRestore(BackupMetadata source, Horizon horizon, long highestPointMicros, Snapshot target)
+            throws IOException {
+        long nowMicros = Math.max(target.metadata().clusterMicros(), target.wallClockMicros());
+        long latestMicros = Math.max(nowMicros, Math.max(target.metadata().calendarMicros(), source.calendarMicros()));
+        Schema schema = source.decodeSchema();
+        InheritedHorizon inherited = schema.inheritedHorizon()
+                .withRestoreMicros(latestMicros)
+                .toRestored(horizon, Math.min(nowMicros / 1000, RequestId.getFirstRetainedMillis(highestPointMicros)));
+        client.runOperation(
+                contact,
+                "restore/start",
+                new BackupMetadata(
+                        source.dataRangeCount(),
+                        source.clusterMicros(),
+                        source.calendarMicros(),
+                        new SchemaCodec().encode(schema.toRestored(inherited, true)),
+                        source.roles()));
+    }
+
+    /** Stops late writes of the restore, and admits clients. */
+    void finishRestore(RangeRunner runner, Snapshot target) throws IOException, InterruptedException {
+        sendStep(0, "fence", Map.of());
+        drainRanges(runner, target);
+        sendStep(0, "end", Map.of());
+    }
+
+    void drainRanges(RangeRunner runner, Snapshot target) throws IOException, InterruptedException {
+        runner.runPhase(
+                "Draining writes",
+                target.metadata().dataRangeCount(),
+                range -> sendStep(range, "drain", new DrainRequest(range)));
+    }
+}

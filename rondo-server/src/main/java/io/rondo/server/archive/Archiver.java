@@ -1,0 +1,130 @@
+package io.rondo.server.archive;
+
+import io.rondo.archive.format.SegmentMerger;
+import java.io.IOException;
+import java.nio.file.FileSystemException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs the tasks of one archive on one node, each periodically on its own thread. A task that fails is run again. */
+final class Archiver {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Archiver.class);
+    private static final Duration INTERVAL = Duration.ofSeconds(1);
+    private static final Duration UPLOAD_INTERVAL = Duration.ofMillis(100);
+    private static final Duration FLUSH_TIMEOUT = Duration.ofSeconds(10);
+
+    /** One merged segment covers at most the retention period divided by this. */
+    private static final int MIN_SEGMENTS_PER_RETENTION = 8;
+
+    @FunctionalInterface
+    private interface Task {
+        void runOnce() throws IOException, InterruptedException;
+    }
+
+    final ArchiveContext context;
+    final Spool spool;
+    final Surveyor surveyor;
+
+    private final LogWriter logWriter;
+    private final List<Thread> threads = new ArrayList<>();
+    private final Map<String, String> errorsByTask = new ConcurrentSkipListMap<>();
+    private volatile boolean isStopped;
+
+    Archiver(ArchiveContext context, BooleanSupplier diskPressureCheck) throws IOException {
+        this.context = context;
+        this.spool = new Spool(context.archive(), context.directory(), context.nodeId());
+        this.surveyor = new Surveyor(context);
+        this.logWriter = new LogWriter(context, spool, diskPressureCheck);
+    }
+
+    void start(long baseBytesPerSecond) {
+        SegmentMerger merger =
+                new SegmentMerger(context.archive(), context.directory().resolve("merge.tmp"));
+        long maxSequenceCount = context.config().options().retentionMicros()
+                / TimeUnit.MICROSECONDS.convert(INTERVAL)
+                / MIN_SEGMENTS_PER_RETENTION;
+        startTask("seal", INTERVAL, logWriter::sealIntervals);
+        startTask("upload", UPLOAD_INTERVAL, logWriter::uploadSegments);
+        startTask(
+                "merge",
+                INTERVAL.multipliedBy(SegmentMerger.FAN_IN / 2),
+                () -> merger.mergeSegments(context.nodeId(), maxSequenceCount));
+        startTask("base", INTERVAL, new BaseWriter(context, baseBytesPerSecond)::writeRequestedBases);
+        startTask("survey", INTERVAL, surveyor::surveyIfDue);
+    }
+
+    List<String> listErrors() {
+        return errorsByTask.entrySet().stream()
+                .map(error -> error.getKey() + ": " + error.getValue())
+                .toList();
+    }
+
+    /** Seals and uploads what is due. A node that leaves the cluster may have the only copy of some intervals. */
+    void flush() throws InterruptedException {
+        runTask("seal", logWriter::sealIntervals);
+        long deadlineNanos = System.nanoTime() + FLUSH_TIMEOUT.toNanos();
+        while (spool.getByteCount() > 0 && System.nanoTime() - deadlineNanos < 0) {
+            Thread.sleep(UPLOAD_INTERVAL);
+        }
+        if (spool.getByteCount() > 0) {
+            LOGGER.warn(
+                    "{} has {} bytes that the archive's store has not accepted",
+                    context.directory(),
+                    spool.getByteCount());
+        }
+    }
+
+    /** Returns once no task uses the spool or the store any more. */
+    void stop() throws InterruptedException {
+        interruptTasks();
+        for (Thread thread : threads) {
+            thread.join();
+        }
+        context.archive().close();
+    }
+
+    void interruptTasks() {
+        isStopped = true;
+        threads.forEach(Thread::interrupt);
+    }
+
+    private void startTask(String name, Duration interval, Task task) {
+        threads.add(Thread.ofPlatform().name("archive-" + name).daemon().start(() -> {
+            try {
+                while (!isStopped) {
+                    boolean isSuccessful = runTask(name, task);
+                    Thread.sleep(isSuccessful ? interval : interval.plus(INTERVAL));
+                }
+            } catch (InterruptedException e) {
+                Thread.currentThread().interrupt();
+            }
+        }));
+    }
+
+    private boolean runTask(String name, Task task) throws InterruptedException {
+        try {
+            task.runOnce();
+            if (errorsByTask.remove(name) != null) {
+                LOGGER.info("The archive's {} task works again", name);
+            }
+            return true;
+        } catch (IOException | RuntimeException e) {
+            boolean isDefect = e instanceof RuntimeException;
+            String message =
+                    isDefect || e instanceof FileSystemException ? e.toString() : String.valueOf(e.getMessage());
+            if (errorsByTask.put(name, message) == null && !isStopped) {
+                LOGGER.atWarn()
+                        .setCause(isDefect ? e : null)
+                        .log("The archive's {} task has failed, and is repeated: {}", name, message);
+            }
+            return false;
+        }
+    }
+}

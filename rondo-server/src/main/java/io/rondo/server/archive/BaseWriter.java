@@ -1,0 +1,145 @@
+package io.rondo.server.archive;
+
+import io.rondo.archive.format.Archive;
+import io.rondo.archive.format.BaseKey;
+import io.rondo.archive.format.ExtentCodec;
+import io.rondo.archive.format.ObjectWriter;
+import io.rondo.membership.register.RegisterRows;
+import io.rondo.protocol.archive.ArchiveSource;
+import io.rondo.protocol.archive.BaseScan;
+import io.rondo.protocol.host.StreamingBudget;
+import io.rondo.protocol.host.Throttle;
+import io.rondo.protocol.message.CopyPriority;
+import io.rondo.protocol.row.Row;
+import io.rondo.server.backup.BlockingCalls;
+import io.rondo.server.loop.EventLoop;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Writes the requested base copies of the ranges whose preferred replica is this node. */
+final class BaseWriter {
+    private static final Logger LOGGER = LoggerFactory.getLogger(BaseWriter.class);
+    private static final int THREAD_COUNT = 4;
+    private static final int TARGET_PART_BYTES = 128 << 20;
+
+    private final ArchiveContext context;
+    private final Throttle throttle;
+    /** By range, the cluster time at which this node has finished a base copy. An earlier survey could not list it. */
+    private final AtomicLongArray finishedMicros;
+
+    BaseWriter(ArchiveContext context, long bytesPerSecond) {
+        this.context = context;
+        this.throttle = StreamingBudget.create(bytesPerSecond).outbound();
+        this.finishedMicros = new AtomicLongArray(context.archive().getRanges().getCount());
+    }
+
+    /** A range that fails does not keep the others from their copies. */
+    void writeRequestedBases() throws IOException, InterruptedException {
+        BaseRequests requests = BaseRequests.read(context.archive());
+        List<Callable<Long>> tasks = requests.ranges().stream()
+                .filter(range -> finishedMicros.get(range) < requests.surveyMicros())
+                .<Callable<Long>>mapToObj(range -> () -> writeBase(range))
+                .toList();
+        long startNanos = System.nanoTime();
+        long byteCount = 0;
+        try (ExecutorService executor = Executors.newFixedThreadPool(
+                THREAD_COUNT,
+                Thread.ofPlatform().name("archive-base-", 0).daemon().factory())) {
+            for (Future<Long> result : executor.invokeAll(tasks)) {
+                byteCount += result.get();
+            }
+        } catch (ExecutionException e) {
+            throw e.getCause() instanceof IOException failure ? failure : new IOException(e.getCause());
+        }
+        if (byteCount > 0) {
+            LOGGER.info(
+                    "Archived base copies with {} bytes of rows in {} ms",
+                    byteCount,
+                    TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
+        }
+    }
+
+    /** Returns the size of the rows, or 0 if the range is left to another replica. */
+    private long writeBase(int range) throws IOException, InterruptedException {
+        Optional<BaseScan> scan = this.<Optional<BaseScan>>askOwner(
+                range, (source, result) -> result.accept(Optional.ofNullable(source.startBaseScan(range))));
+        if (scan.isEmpty()) {
+            return 0;
+        }
+        Path file = context.directory().resolve("base-" + range + ".tmp");
+        try {
+            long byteCount = writeParts(range, scan.get(), file);
+            finishedMicros.set(range, context.getClusterMicros());
+            return byteCount;
+        } finally {
+            Files.deleteIfExists(file);
+        }
+    }
+
+    private long writeParts(int range, BaseScan scan, Path file) throws IOException, InterruptedException {
+        Archive archive = context.archive();
+        long scanId = ThreadLocalRandom.current().nextLong();
+        // The rows of the metadata range are patches, and the first cluster state is in none of them.
+        List<Row> extraRows = range == archive.getRanges().getMetadataRange()
+                ? RegisterRows.createSnapshotRows(
+                        name -> context.membership().getRegister(name).getCached())
+                : List.of();
+        long byteCount = 0;
+        for (int partIndex = 0; ; partIndex++) {
+            try (ObjectWriter writer = new ObjectWriter(archive, file)) {
+                BaseScan.Chunk chunk;
+                do {
+                    chunk = readChunk(range, scan);
+                    byte[] contents = ExtentCodec.encodeRows(
+                            chunk.isLast()
+                                    ? Stream.concat(chunk.rows().stream(), extraRows.stream())
+                                            .toList()
+                                    : chunk.rows());
+                    writer.addExtent(chunk.interval().withEnd(chunk.interval().fromMicros()), contents);
+                    byteCount += contents.length;
+                    Thread.sleep(Duration.of(
+                            throttle.reserve(contents.length, CopyPriority.MOVE, EventLoop.getMonotonicMicros()),
+                            ChronoUnit.MICROS));
+                } while (!chunk.isLast() && writer.getByteCount() < TARGET_PART_BYTES);
+                String key = new BaseKey(chunk.interval(), scanId, partIndex, chunk.isLast()).toString();
+                writer.finishObject(key, List.of());
+                archive.uploadFile(key, file);
+                if (chunk.isLast()) {
+                    return byteCount;
+                }
+            }
+        }
+    }
+
+    private BaseScan.Chunk readChunk(int range, BaseScan scan) throws IOException {
+        return this.<Optional<BaseScan.Chunk>>askOwner(
+                        range, (_, result) -> scan.readChunk(chunk -> result.accept(Optional.ofNullable(chunk))))
+                .orElseThrow(() -> new IOException("the scan of range " + range
+                        + " will be repeated, because this replica lags, has left, or has damaged rows"));
+    }
+
+    private <T> T askOwner(int range, BiConsumer<ArchiveSource, Consumer<T>> request) throws IOException {
+        CompletableFuture<T> result = new CompletableFuture<>();
+        context.engines().runOnOwner(range, engine -> request.accept(engine.getArchiveSource(), result::complete));
+        return BlockingCalls.awaitResult(result);
+    }
+}

@@ -1,0 +1,116 @@
+package io.rondo.server.archive;
+
+import io.rondo.archive.format.Archive;
+import io.rondo.archive.format.ClockSample;
+import io.rondo.archive.format.ObjectIndex;
+import io.rondo.archive.format.ObjectWriter;
+import io.rondo.archive.format.SegmentKey;
+import io.rondo.archive.format.UnreadableObjectException;
+import io.rondo.archive.store.ObjectStore;
+import io.rondo.protocol.txn.LogInterval;
+import io.rondo.storage.DurableFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.SortedMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The log segments that this node has sealed and not uploaded yet, as durable files. One thread adds them, and another removes them. */
+final class Spool {
+    private static final String TEMPORARY_FILE = "segment.tmp";
+
+    /** Stands for the slashes of a key in the name of its file. */
+    private static final char SEPARATOR = '_';
+
+    private final Archive archive;
+    private final Path directory;
+    private final String stream;
+    private final Queue<ObjectStore.StoredObject> segments = new ConcurrentLinkedQueue<>();
+    private final AtomicLong byteCount = new AtomicLong();
+    private long nextSequence;
+
+    /** Takes over the segments of earlier runs, and deletes their temporary files. */
+    Spool(Archive archive, Path directory, int nodeId) throws IOException {
+        this.archive = archive;
+        this.directory = directory;
+        this.stream = SegmentKey.formatStream(nodeId, new SecureRandom().nextLong());
+        DurableFiles.createDirectories(directory);
+        try (Stream<Path> files = Files.list(directory)) {
+            for (Path file : files.sorted().toList()) {
+                String key = file.getFileName().toString().replace(SEPARATOR, '/');
+                if (SegmentKey.tryParse(key).isPresent()) {
+                    enqueueSegment(key);
+                } else {
+                    Files.delete(file);
+                }
+            }
+        }
+    }
+
+    long getByteCount() {
+        return byteCount.get();
+    }
+
+    void addSegment(SortedMap<LogInterval, byte[]> contentsByInterval, ClockSample clockSample) throws IOException {
+        String key = new SegmentKey(stream, nextSequence, nextSequence).toString();
+        Path temporaryFile = directory.resolve(TEMPORARY_FILE);
+        try (ObjectWriter writer = new ObjectWriter(archive, temporaryFile)) {
+            for (Map.Entry<LogInterval, byte[]> extent : contentsByInterval.entrySet()) {
+                writer.addExtent(extent.getKey(), extent.getValue());
+            }
+            writer.finishObject(key, List.of(clockSample));
+        }
+        DurableFiles.move(temporaryFile, getFile(key));
+        nextSequence++;
+        enqueueSegment(key);
+    }
+
+    /**
+     * Uploads and deletes the oldest segment, and returns its intervals, or null if there is none.
+     *
+     * @throws UnreadableObjectException after deleting a segment that this node's disk has damaged
+     */
+    @Nullable
+    List<LogInterval> uploadOldestSegment() throws IOException {
+        ObjectStore.StoredObject segment = segments.peek();
+        if (segment == null) {
+            return null;
+        }
+        archive.checkPresence();
+        Path file = getFile(segment.key());
+        byte[] contents = DurableFiles.exists(file) ? Files.readAllBytes(file) : new byte[0];
+        ObjectIndex index;
+        try {
+            index = ObjectIndex.verifyObject(archive, segment.key(), contents);
+        } catch (UnreadableObjectException e) {
+            removeSegment(segment);
+            throw new UnreadableObjectException(segment.key(), file + " is missing or damaged, and was not uploaded");
+        }
+        archive.getStore().put(segment.key(), contents);
+        removeSegment(segment);
+        return index.listIntervals();
+    }
+
+    private void enqueueSegment(String key) throws IOException {
+        long size = Files.size(getFile(key));
+        byteCount.addAndGet(size);
+        segments.add(new ObjectStore.StoredObject(key, size));
+    }
+
+    private void removeSegment(ObjectStore.StoredObject segment) throws IOException {
+        Files.deleteIfExists(getFile(segment.key()));
+        segments.remove();
+        byteCount.addAndGet(-segment.size());
+    }
+
+    private Path getFile(String key) {
+        return directory.resolve(key.replace('/', SEPARATOR));
+    }
+}

@@ -1,0 +1,23 @@
+package io.rondo.server.restore;
+
+import io.rondo.archive.catalog.RangePlan;
+import io.rondo.server.backup.TimeShift;
+import java.util.List;
+import java.util.UUID;
+
+/**
+ * The body of {@code POST /admin/restore/job}. It starts the job unless the node runs that already, and waits some seconds for its end.
+ *
+ * @param isDryRun whether the job only reads and checks the objects
+ * @param parallelism the number of jobs that share the node's memory
+ */
+public record JobRequest(
+        UUID jobId,
+        String location,
+        String keyFile,
+        long pointMicros,
+        List<RangePlan> plans,
+        RowSelection selection,
+        TimeShift shift,
+        boolean isDryRun,
+        int parallelism) {}

@@ -1,0 +1,99 @@
+package io.rondo.server.restore;
+
+import static java.util.Objects.requireNonNull;
+
+import io.rondo.cql.schema.Keyspace;
+import io.rondo.cql.schema.Schema;
+import io.rondo.cql.schema.SchemaCodec;
+import io.rondo.cql.schema.Table;
+import io.rondo.cql.system.SystemSchema;
+import io.rondo.cql.type.DataType;
+import io.rondo.cql.type.UserType;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * The schema changes of a restore into a live cluster. The comment of the new table marks it as incomplete. Removing that mark changes
+ * the table, and so raises the schema fence, which stops every late write of the restore.
+ */
+public final class RestoredTables {
+    private static final String INCOMPLETE_PREFIX = "INCOMPLETE, restoring from ";
+    private static final String COMPLETE_PREFIX = "Restored from ";
+
+    private RestoredTables() {}
+
+    public static boolean isIncomplete(Table table) {
+        return table.comment().startsWith(INCOMPLETE_PREFIX);
+    }
+
+    /**
+     * Adds the table without its constraints, and its keyspace and types where they are missing. It changes nothing if the same request has added it.
+     *
+     * @throws IllegalArgumentException if {@code live} cannot take the table
+     */
+    public static Schema createTable(Schema live, TableRequest request, int metadataLossCount) {
+        Table source = new SchemaCodec().decode(request.schema()).findTable(request.keyspace(), request.table());
+        Table existing = live.findTable(request.newKeyspace(), request.newTable());
+        String comment = INCOMPLETE_PREFIX + describeSource(request);
+        if (existing != null && existing.comment().equals(comment)) {
+            return live;
+        } else if (existing != null) {
+            throw new IllegalArgumentException("table " + existing + " exists; drop it, or choose another name");
+        } else if (source == null) {
+            throw new IllegalArgumentException("the archive has no table " + describeSource(request));
+        } else if (live.isRestoring()) {
+            throw new IllegalArgumentException("a restore of the whole cluster is running or was interrupted");
+        } else if (SystemSchema.isSystemKeyspace(request.newKeyspace())) {
+            throw new IllegalArgumentException("the system keyspace '" + request.newKeyspace() + "' cannot be changed");
+        }
+        Keyspace keyspace = live.keyspaces().getOrDefault(request.newKeyspace(), new Keyspace(request.newKeyspace()));
+        Table table = moveTypesToKeyspace(new Table(
+                keyspace.name(),
+                request.newTable(),
+                live.withTableIdGeneration(metadataLossCount).nextTableId(),
+                source.columns(),
+                source.nextColumnId(),
+                source.defaultTtlSeconds(),
+                comment));
+        Map<String, UserType> types = new HashMap<>(keyspace.types());
+        table.columns().forEach(column -> addUserTypes(column.type(), types));
+        return live.withKeyspace(new Keyspace(keyspace.name(), types, keyspace.tables()).withTable(table));
+    }
+
+    static Schema finishTable(Schema live, int tableId) {
+        Table table = live.getTables()
+                .filter(each -> each.id() == tableId)
+                .findFirst()
+                .orElseThrow(
+                        () -> new IllegalArgumentException("the table was dropped or truncated during its restore"));
+        String comment = table.comment().replace(INCOMPLETE_PREFIX, COMPLETE_PREFIX);
+        return live.withKeyspace(requireNonNull(live.keyspaces().get(table.keyspace()))
+                .withTable(table.withOptions(table.defaultTtlSeconds(), comment)));
+    }
+
+    /** The stored form of a type has no keyspace, so decoding assigns it that of {@code table}. */
+    private static Table moveTypesToKeyspace(Table table) {
+        String keyspace = table.keyspace();
+        SchemaCodec codec = new SchemaCodec();
+        return requireNonNull(
+                codec.decode(codec.encode(Schema.EMPTY.withKeyspace(new Keyspace(keyspace).withTable(table))))
+                        .findTable(keyspace, table.name()));
+    }
+
+    private static void addUserTypes(DataType type, Map<String, UserType> types) {
+        type.getSubtypes().forEach(subtype -> addUserTypes(subtype, types));
+        if (type instanceof UserType archived) {
+            UserType definition = new UserType(
+                    archived.keyspace(), archived.name(), archived.fieldNames(), archived.fieldTypes(), false);
+            if (!types.computeIfAbsent(archived.name(), _ -> definition).equals(definition)) {
+                throw new IllegalArgumentException(
+                        "type %s.%s differs from the archived one; restore into another keyspace"
+                                .formatted(archived.keyspace(), archived.name()));
+            }
+        }
+    }
+
+    private static String describeSource(TableRequest request) {
+        return request.keyspace() + "." + request.table() + " as of " + request.time();
+    }
+}
