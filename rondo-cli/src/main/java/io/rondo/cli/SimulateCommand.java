@@ -42,6 +42,11 @@ final class SimulateCommand implements Callable<Integer> {
             description = "Reboot all machines, and step cluster time among the faults. Implies --ring-changes.")
     private boolean hasClockSteps;
 
+    @Option(
+            names = "--archive",
+            description = "Write an archive during the faults, and compare it with the serial order.")
+    private boolean hasArchive;
+
     @Option(names = "--trace", description = "Print every message, fault and decision of one --seed.")
     private boolean isTracing;
 
@@ -69,7 +74,7 @@ final class SimulateCommand implements Callable<Integer> {
         PrintWriter output = spec.commandLine().getOut();
         Simulation.Result result = Simulation.runSeed(
                 replayedSeed,
-                new Simulation.Mode(hasRingChanges || hasClockSteps, hasCql, hasClockSteps),
+                new Simulation.Mode(hasRingChanges || hasClockSteps, hasCql, hasClockSteps, hasArchive),
                 isTracing ? output::println : null);
         Violation violation = result.violation();
         if (violation != null) {
@@ -91,7 +96,7 @@ final class SimulateCommand implements Callable<Integer> {
         Campaign campaign = Campaign.run(
                 firstSeed,
                 count,
-                new Simulation.Mode(hasRingChanges || hasClockSteps, hasCql, hasClockSteps),
+                new Simulation.Mode(hasRingChanges || hasClockSteps, hasCql, hasClockSteps, hasArchive),
                 threadCount,
                 maxFailureCount);
         campaign.getEventCounts().forEach((name, eventCount) -> output.printf("%-32s %,15d%n", name, eventCount));

@@ -54,6 +54,7 @@ import io.rondo.membership.state.Node;
 import io.rondo.protocol.api.CommandDecoder;
 import io.rondo.protocol.api.Register;
 import io.rondo.protocol.api.WriteOrigin;
+import io.rondo.protocol.ring.ArchiveConfig;
 import io.rondo.protocol.ring.NodeSet;
 import io.rondo.protocol.runtime.Scheduler;
 import java.util.List;
@@ -300,6 +301,11 @@ public final class Membership {
     /** Reverses the join, decommission or removal of a node. */
     public void cancel(int nodeId, Consumer<AdminResult> callback) {
         directory.cancel(nodeId, callback);
+    }
+
+    /** Starts the archive with {@code options}, or stops it if they are null. */
+    public void setArchive(ArchiveConfig.@Nullable Options options, Consumer<AdminResult> callback) {
+        directory.setArchive(options, callback);
     }
 
     /**

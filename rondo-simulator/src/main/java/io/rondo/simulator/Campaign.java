@@ -2,6 +2,7 @@ package io.rondo.simulator;
 
 import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.host.Event;
+import io.rondo.simulator.archive.ArchiveEvent;
 import io.rondo.simulator.core.Violation;
 import io.rondo.simulator.cql.CqlEvent;
 import io.rondo.simulator.ring.RingEvent;
@@ -24,6 +25,9 @@ public final class Campaign {
     private static final Set<Enum<?>> MOVE_EVENTS =
             Set.of(Event.EPOCH_DRAINED, Event.RANGE_DROPPED, Failure.CLOCK_UNCONFIRMED);
 
+    private static final Set<Enum<?>> ARCHIVE_EVENTS =
+            Set.of(Event.ARCHIVE_TAKEOVER, Event.UNSEALED_OUTCOMES_DISCARDED);
+
     /** The limits that commands without a TTL can reach. */
     private static final Failure[] ADMISSION_LIMITS = EnumSet.range(Failure.UNAVAILABLE, Failure.PAUSED).stream()
             .filter(limit -> limit != Failure.CLOCK_UNSETTLED)
@@ -42,7 +46,9 @@ public final class Campaign {
                 ? Stream.of(CqlEvent.values())
                 : Stream.of(Event.values(), ADMISSION_LIMITS, Fault.values(), RingEvent.values())
                         .flatMap(Stream::of);
-        requiredEvents
+        Stream.concat(requiredEvents, Stream.of(ArchiveEvent.values()))
+                .filter(event ->
+                        mode.hasArchive() || !(event instanceof ArchiveEvent || ARCHIVE_EVENTS.contains(event)))
                 .filter(event -> mode.hasRingChanges() || !(event instanceof RingEvent || MOVE_EVENTS.contains(event)))
                 .forEach(event -> eventCounts.put(event.name(), 0L));
         if (mode.hasCql() && mode.hasRingChanges()) {

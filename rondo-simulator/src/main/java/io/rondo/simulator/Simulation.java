@@ -1,5 +1,6 @@
 package io.rondo.simulator;
 
+import io.rondo.simulator.archive.SimulatedArchive;
 import io.rondo.simulator.check.ProtocolChecker;
 import io.rondo.simulator.cluster.Cluster;
 import io.rondo.simulator.cluster.ControlPlane;
@@ -34,8 +35,13 @@ public final class Simulation {
      * @param hasRingChanges membership, in place of a static ring
      * @param hasCql the {@link CqlWorkload}, in place of commands whose whole history is checked
      * @param hasClockSteps with {@code hasRingChanges}: an uncounted outage before the faults, and steps of cluster time among them
+     * @param hasArchive a {@link SimulatedArchive} that runs during the faults
      */
-    public record Mode(boolean hasRingChanges, boolean hasCql, boolean hasClockSteps) {
+    public record Mode(boolean hasRingChanges, boolean hasCql, boolean hasClockSteps, boolean hasArchive) {
+        public Mode(boolean hasRingChanges, boolean hasCql, boolean hasClockSteps) {
+            this(hasRingChanges, hasCql, hasClockSteps, false);
+        }
+
         public Mode(boolean hasRingChanges, boolean hasCql) {
             this(hasRingChanges, hasCql, false);
         }
@@ -59,6 +65,7 @@ public final class Simulation {
     private final Cluster cluster;
     private final Clients clients;
     private final @Nullable CqlWorkload cql;
+    private final @Nullable SimulatedArchive archive;
     private final FinalChecks finalChecks;
     private final boolean hasClockSteps;
 
@@ -80,6 +87,7 @@ public final class Simulation {
         this.cluster = new Cluster(environment, controlPlane, checker);
         this.clients = new Clients(cluster, new History());
         this.cql = mode.hasCql() ? new CqlWorkload(cluster, mode.hasRingChanges()) : null;
+        this.archive = mode.hasArchive() ? new SimulatedArchive(cluster, checker) : null;
         this.finalChecks = new FinalChecks(cluster, clients, checker);
     }
 
@@ -118,6 +126,7 @@ public final class Simulation {
         boolean hasLostNode = false;
         if (cluster.getControlPlane() instanceof MembershipRing ring) {
             ring.initialize(cluster);
+            startArchive();
             long durationMicros = parameters.getRoundMicros() * random.nextLogUniform(500, 3_000);
             if (hasClockSteps) {
                 ClockOperator operator = new ClockOperator(cluster, ring);
@@ -131,7 +140,11 @@ public final class Simulation {
             hasLostNode = changer.hasLostNode();
         } else {
             environment.trace().log("ring", "is", cluster.getControlPlane().getTopology());
+            startArchive();
             runFaults(parameters.getRoundMicros() * random.nextLogUniform(100, 1_500), () -> false);
+        }
+        if (archive != null) {
+            archive.checkAndStop();
         }
         if (cql != null) {
             cql.checkHealedCluster();
@@ -151,6 +164,12 @@ public final class Simulation {
         if (random.nextChance(0.25)) {
             ClockCheck.checkAvailability(cluster, clients);
             finalChecks.checkHealedCluster();
+        }
+    }
+
+    private void startArchive() {
+        if (archive != null) {
+            archive.start();
         }
     }
 

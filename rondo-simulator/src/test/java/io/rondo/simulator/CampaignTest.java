@@ -2,6 +2,8 @@ package io.rondo.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rondo.simulator.archive.ArchiveEvent;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -27,6 +29,21 @@ class CampaignTest {
     void cqlKeepsEveryPromise(boolean hasRingChanges) {
         assertSuccess(Campaign.run(
                 1, Long.getLong("rondo.seeds", 100), new Simulation.Mode(hasRingChanges, true), THREAD_COUNT, 1));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void archiveHoldsTheSerialOrder(boolean hasRingChanges) {
+        Campaign campaign = Campaign.run(
+                1,
+                Long.getLong("rondo.seeds", 100),
+                new Simulation.Mode(hasRingChanges, false, false, true),
+                THREAD_COUNT,
+                1);
+        assertThat(campaign.getViolationsBySeed()).isEmpty();
+        assertThat(campaign.getMissedEvents())
+                .doesNotContainAnyElementsOf(
+                        Stream.of(ArchiveEvent.values()).map(Enum::name).toList());
     }
 
     @Test

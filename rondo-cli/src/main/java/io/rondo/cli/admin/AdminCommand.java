@@ -4,7 +4,6 @@ import io.rondo.cli.CommandException;
 import io.rondo.cli.Poller;
 import io.rondo.cli.Table;
 import io.rondo.cli.api.AdminClient;
-import io.rondo.cli.backup.Manifest;
 import io.rondo.membership.state.Address;
 import io.rondo.membership.state.AdminResult;
 import io.rondo.membership.state.LossReport;
@@ -38,7 +37,7 @@ import picocli.CommandLine.Spec;
 @Command(
         name = "admin",
         description = "Operates any cluster through any of its nodes.",
-        subcommands = CertificatesCommand.class)
+        subcommands = {ArchiveCommand.class, CertificatesCommand.class, RestoreCommand.class})
 public final class AdminCommand {
     private static final Duration LISTEN_TIMEOUT = Duration.ofSeconds(30);
 
@@ -52,6 +51,14 @@ public final class AdminCommand {
 
         @Mixin
         private AdminOptions options;
+
+        AdminClient createClient() throws IOException {
+            return options.createClient();
+        }
+
+        boolean isJson() {
+            return isJson;
+        }
 
         Address getAddress() {
             return options.getAddress(host);
@@ -236,26 +243,11 @@ public final class AdminCommand {
             name = "backup",
             description = "Copies a running cluster, as of one point in time, into an empty directory.")
     void writeBackup(@Mixin BackupOptions options) throws IOException, InterruptedException {
-        printManifest(
-                "Backed up", options.createBackup(spec.commandLine().getErr()).writeBackup());
-    }
-
-    @Command(name = "restore", description = "Verifies a backup, and loads it into a new cluster of any size.")
-    void restoreBackup(
-            @Mixin BackupOptions options,
-            @Option(names = "--verify-only", description = "Check the files, and contact no cluster.")
-                    boolean isVerifyOnly)
-            throws IOException, InterruptedException {
-        PrintWriter progress = spec.commandLine().getErr();
-        if (isVerifyOnly) {
-            printManifest("Verified", options.verifyBackup(progress));
-        } else {
-            printManifest("Restored", options.createRestore(progress).restoreBackup());
-        }
-    }
-
-    private void printManifest(String action, Manifest manifest) {
-        getOutput().println(action + " " + manifest.formatSummary());
+        getOutput()
+                .println("Backed up "
+                        + options.createBackup(spec.commandLine().getErr())
+                                .writeBackup()
+                                .formatSummary());
     }
 
     private void printLosses(List<LossReport.RangeLoss> losses) {

@@ -20,8 +20,6 @@ import io.rondo.protocol.row.Span;
 import io.rondo.protocol.row.Write;
 import java.io.IOException;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.Gatherers;
 
 /**
  * The steps of a restore, in their order. A request for rows that the command has abandoned may still be in flight at the
@@ -29,7 +27,7 @@ import java.util.stream.Gatherers;
  * may be repeated at any node and at any later time. They block, so they do not run on an event loop. Thread-safe.
  */
 public final class RestoreService {
-    private static final int ROWS_PER_COMMAND = 64;
+
     private static final long FENCE_VERSION = RestoreCommand.SCHEMA_VERSION + 1;
     private static final SchemaCodec CODEC = new SchemaCodec();
     private static final AdminResult NOT_RESTORING = AdminResult.refuse("the cluster is not in that step of a restore");
@@ -81,12 +79,7 @@ public final class RestoreService {
             if (!isRestoringAt(current, RestoreCommand.SCHEMA_VERSION)) {
                 return NOT_RESTORING;
             }
-            CompletableFuture<?>[] results = rows.stream()
-                    .gather(Gatherers.windowFixed(ROWS_PER_COMMAND))
-                    .map(batch -> BlockingCalls.<byte[]>startRequest(
-                            callback -> database.submit(new RestoreCommand(batch), callback)))
-                    .toArray(CompletableFuture<?>[]::new);
-            awaitResult(CompletableFuture.allOf(results).thenApply(_ -> true));
+            RestoreWrites.submitRows(database, rows, RestoreCommand.SCHEMA_VERSION);
         } catch (IOException e) {
             return AdminResult.refuse(String.valueOf(e.getMessage()));
         }

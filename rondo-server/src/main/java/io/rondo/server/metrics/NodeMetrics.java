@@ -234,7 +234,7 @@ public final class NodeMetrics {
                 .build();
     }
 
-    private static MetricSnapshot createGauge(String name, String help, double value) {
+    public static MetricSnapshot createGauge(String name, String help, double value) {
         return GaugeSnapshot.builder()
                 .name(name)
                 .help(help)

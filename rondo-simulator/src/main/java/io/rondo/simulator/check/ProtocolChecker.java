@@ -2,6 +2,7 @@ package io.rondo.simulator.check;
 
 import static java.util.Objects.requireNonNull;
 
+import io.rondo.protocol.archive.LogEntry;
 import io.rondo.protocol.ring.Loss;
 import io.rondo.protocol.ring.Ranges;
 import io.rondo.protocol.row.Write;
@@ -251,6 +252,18 @@ public final class ProtocolChecker {
                 .flatMap(transaction -> requireNonNull(transaction.results).stream()
                         .map(result ->
                                 new ExecutedCommand(TestCommand.getCommandId(result), transaction.timestamp.micros())))
+                .toList();
+    }
+
+    /** What the executed transactions have written in {@code range}, ordered by timestamp and then by token. */
+    public List<LogEntry> listLogEntries(int range) {
+        return commits.values().stream()
+                .sorted(Comparator.comparing(transaction -> transaction.timestamp))
+                .flatMap(transaction -> new TreeMap<>(transaction.writes)
+                        .entrySet().stream()
+                                .filter(part -> ranges.getRange(part.getKey()) == range
+                                        && !part.getValue().isEmpty())
+                                .map(part -> new LogEntry(transaction.timestamp, part.getValue())))
                 .toList();
     }
 

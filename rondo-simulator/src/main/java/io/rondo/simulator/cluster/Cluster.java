@@ -1,15 +1,19 @@
 package io.rondo.simulator.cluster;
 
+import io.rondo.protocol.host.Event;
 import io.rondo.protocol.message.Message;
 import io.rondo.simulator.check.ProtocolChecker;
 import io.rondo.simulator.claim.ClaimCheckers;
 import io.rondo.simulator.core.Environment;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
@@ -25,6 +29,7 @@ public final class Cluster {
     private final List<Machine> machines = new ArrayList<>();
     private final Map<Integer, Machine> machinesByNodeId = new HashMap<>();
     private final Map<String, Long> eventCounts = new TreeMap<>();
+    private final Map<Event, Set<Integer>> nodeIdsByEvent = new EnumMap<>(Event.class);
     private final CRC32C messageDigest = new CRC32C();
     private BiConsumer<Machine, Object> stepListener = (_, _) -> {};
     private boolean hasAlteredRows;
@@ -110,6 +115,10 @@ public final class Cluster {
 
     public Map<String, Long> getEventCounts() {
         return Collections.unmodifiableMap(eventCounts);
+    }
+
+    public Set<Integer> getNodeIdsWithEvent(Event event) {
+        return nodeIdsByEvent.computeIfAbsent(event, _ -> new TreeSet<>());
     }
 
     public void countEvent(Enum<?> event, int count) {

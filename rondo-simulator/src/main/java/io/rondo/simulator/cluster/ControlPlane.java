@@ -1,7 +1,9 @@
 package io.rondo.simulator.cluster;
 
 import io.rondo.protocol.message.Message;
+import io.rondo.protocol.ring.ArchiveConfig;
 import io.rondo.protocol.ring.Topology;
+import org.jspecify.annotations.Nullable;
 
 /** Supplies nodes with their identity, topology and cluster time. */
 public interface ControlPlane {
@@ -10,6 +12,9 @@ public interface ControlPlane {
 
     /** The newest topology that any node knows. */
     Topology getTopology();
+
+    /** Starts the archive, or stops it if {@code options} is null. Returns once every running node knows that. */
+    void setArchive(Cluster cluster, ArchiveConfig.@Nullable Options options);
 
     /** Whether every ring change has finished. */
     boolean isSettled();

@@ -43,6 +43,7 @@ final class EngineObserver implements Observer {
             checker.forgetApplies(loop);
         }
         cluster.countEvent(event, count);
+        cluster.getNodeIdsWithEvent(event).add(process.getNodeId());
         cluster.reportStep(process.getMachine(), event);
     }
 

@@ -55,6 +55,8 @@ public enum Invariant {
     PROGRESS,
     /** No scrub finds a difference. After healing, the replicas and no other nodes have the rows of the serial order. */
     CONVERGENCE,
+    /** The archived intervals join, and hold exactly the committed writes in order. A base copy with them is the serial order at every timestamp. */
+    ARCHIVE,
     /** No ring change leaves a range with fewer replicas than the replication factor. */
     REPLICATION_FACTOR,
     /** After healing, the engines stop sending messages. */

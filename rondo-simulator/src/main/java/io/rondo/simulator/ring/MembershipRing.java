@@ -13,6 +13,7 @@ import io.rondo.protocol.message.Ping;
 import io.rondo.protocol.message.Pong;
 import io.rondo.protocol.message.Probe;
 import io.rondo.protocol.message.ProbeReply;
+import io.rondo.protocol.ring.ArchiveConfig;
 import io.rondo.protocol.ring.Placement;
 import io.rondo.protocol.ring.Topology;
 import io.rondo.simulator.cluster.Cluster;
@@ -28,12 +29,14 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The production control plane: gossip, the cluster clock, the metadata registers and range moves. */
 public final class MembershipRing implements ControlPlane {
     private static final int ZONE_COUNT = 3;
+    private static final int MAX_ARCHIVE_ATTEMPTS = 30;
     private static final String HOST = "machine";
 
     final ClusterTimeChecker timeChecker = new ClusterTimeChecker();
@@ -97,6 +100,26 @@ public final class MembershipRing implements ControlPlane {
     @Override
     public Topology getTopology() {
         return getState().topology();
+    }
+
+    @Override
+    public void setArchive(Cluster cluster, ArchiveConfig.@Nullable Options options) {
+        BooleanSupplier isKnown = () -> getRunningNodes().stream()
+                .filter(node -> getState().findNode(node.getProcess().getNodeId()) != null)
+                .allMatch(node -> (requireNonNull(node.getState()).topology().archive() == null) == (options == null));
+        for (int attempt = 0;
+                !environment
+                        .queue()
+                        .runUntil(
+                                isKnown,
+                                attempt * environment.parameters().settings().requestTimeoutMicros());
+                attempt++) {
+            Invariant.PROGRESS.require(attempt < MAX_ARCHIVE_ATTEMPTS, "the archive does not change to %s", options);
+            environment
+                    .random()
+                    .choose(getRunningNodes())
+                    .execute(membership -> membership.setArchive(options, _ -> {}));
+        }
     }
 
     /** Also requires that the running nodes are exactly those of the directory, and that all know the newest state. */

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.rondo.protocol.host.Clock;
 import io.rondo.protocol.message.Message;
+import io.rondo.protocol.ring.ArchiveConfig;
 import io.rondo.protocol.ring.Loss;
 import io.rondo.protocol.ring.NodeSet;
 import io.rondo.protocol.ring.Placement;
@@ -22,6 +23,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A control plane without gossip or clock correction. The node ID is the machine number, and the engines read the
@@ -68,6 +70,13 @@ public final class StaticRing implements ControlPlane {
     @Override
     public Topology getTopology() {
         return topology;
+    }
+
+    @Override
+    public void setArchive(Cluster cluster, ArchiveConfig.@Nullable Options options) {
+        topology =
+                topology.createSuccessor(options == null ? null : new ArchiveConfig(topology.epoch() + 1, 0, options));
+        cluster.getMachines().forEach(machine -> install(machine, topology));
     }
 
     @Override
