@@ -5,7 +5,6 @@ import static org.awaitility.Awaitility.await;
 
 import com.datastax.oss.driver.api.core.CqlSession;
 import com.datastax.oss.driver.api.core.cql.SimpleStatement;
-import com.datastax.oss.driver.api.core.loadbalancing.NodeDistance;
 import com.datastax.oss.driver.api.core.metadata.Node;
 import io.rondo.cli.TestCluster.CommandResult;
 import io.rondo.cli.admin.StatusReport;
@@ -40,8 +39,7 @@ class DamagedRowsIT {
             cluster.run("start");
             cluster.run("wipe --node 3");
 
-            // A cold coordinator that is short of CPU fails requests without any damage (K20).
-            try (CqlSession session = connectWithoutNode(cluster, 3)) {
+            try (CqlSession session = cluster.connect(1)) {
                 Runnable readAndRebuild = () -> {
                     assertAllRows(session, cluster.getHost(1));
                     cluster.run("restart --node 3");
@@ -216,14 +214,6 @@ class DamagedRowsIT {
                 assertThat(session.execute("SELECT k FROM ks.t").all()).hasSize(1);
             }
         }
-    }
-
-    private static CqlSession connectWithoutNode(TestCluster cluster, int nodeNumber) {
-        InetSocketAddress address = new InetSocketAddress(cluster.getHost(nodeNumber), 9042);
-        return cluster.createSessionBuilder(1)
-                .withNodeDistanceEvaluator(
-                        (node, _) -> node.getEndPoint().resolve().equals(address) ? NodeDistance.IGNORED : null)
-                .build();
     }
 
     /** Leaves the cluster stopped. */

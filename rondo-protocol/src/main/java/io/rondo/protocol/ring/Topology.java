@@ -84,10 +84,6 @@ public record Topology(
         return placements.stream().allMatch(placement -> hasMajority(placement, filter));
     }
 
-    public boolean hasMajorityOfAnyRange(IntPredicate filter) {
-        return placements.stream().anyMatch(placement -> hasMajority(placement, filter));
-    }
-
     private static boolean hasMajority(Placement placement, IntPredicate filter) {
         return placement.getDecidingSets().stream()
                 .allMatch(replicas -> 2 * replicas.stream().filter(filter).count() > replicas.size());

@@ -16,6 +16,15 @@ class TopologyTest {
     }
 
     @Test
+    void majorityOfEveryRangeIncludesBothSetsOfAJointPhase() {
+        Placement joint = new Placement(2, Placement.Phase.JOINT, STABLE.source(), NodeSet.of(2, 3, 4));
+        Topology topology = new Topology(2, new Ranges(2), List.of(STABLE, joint, STABLE));
+
+        assertThat(topology.hasMajorityOfEveryRange(NodeSet.of(1, 2)::contains)).isFalse();
+        assertThat(topology.hasMajorityOfEveryRange(NodeSet.of(2, 3)::contains)).isTrue();
+    }
+
+    @Test
     void targetSetOfAMoveMustBeIntersectedToo() {
         Placement joint = new Placement(2, Placement.Phase.JOINT, STABLE.source(), NodeSet.of(2, 3, 4));
         Topology topology = new Topology(2, new Ranges(2), List.of(STABLE, joint, STABLE));

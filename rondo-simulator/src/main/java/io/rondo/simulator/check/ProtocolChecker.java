@@ -42,6 +42,9 @@ public final class ProtocolChecker {
     private final Trace trace;
     private final Map<TxnId, long[]> proposedTokens = new HashMap<>();
     private final Set<TxnId> invalidatedIds = new HashSet<>();
+    /** The invalidations that precede a loss. Every later one is final. */
+    private final Set<TxnId> revocableInvalidationIds = new HashSet<>();
+
     private final Set<TxnId> lostInvalidationIds = new HashSet<>();
     private final Map<TxnId, CommittedTransaction> commits = new HashMap<>();
     private final Set<CommittedTransaction> unexecuted = new LinkedHashSet<>();
@@ -63,6 +66,7 @@ public final class ProtocolChecker {
      */
     public void acceptLoss(Loss loss) {
         losses.add(loss);
+        revocableInvalidationIds.addAll(invalidatedIds);
         commitsByToken.keySet().removeIf(token -> loss.ranges().get(ranges.getRange(token)));
         lastExecutedByToken.keySet().removeIf(token -> loss.ranges().get(ranges.getRange(token)));
         unexecuted.removeIf(transaction ->
@@ -78,7 +82,7 @@ public final class ProtocolChecker {
     public void checkCommit(TxnId id, Timestamp timestamp, long[] tokens, List<Dependencies> dependencies) {
         if (invalidatedIds.remove(id)) {
             // Only a forced range may have stored the invalidation. The commit then drops the transaction's commands.
-            if (LongStream.of(tokens).noneMatch(token -> predatesLoss(id, token))) {
+            if (!revocableInvalidationIds.contains(id) || LongStream.of(tokens).noneMatch(token -> predatesLoss(id, token))) {
                 throw trace.createViolation(Invariant.AGREEMENT, id, "was invalidated, and commits at", timestamp);
             }
             lostInvalidationIds.add(id);

@@ -65,6 +65,16 @@ class ProtocolCheckerTest {
     }
 
     @Test
+    void rejectsACommitAfterAnInvalidationThatFollowsTheLoss() {
+        BitSet forcedRanges = new BitSet();
+        forcedRanges.set(RANGES.getRange(TOKEN));
+        checker.acceptLoss(new Loss(2, 15, NodeSet.of(1, 2), forcedRanges));
+        checker.checkInvalidation(FIRST);
+
+        assertViolation(Invariant.AGREEMENT, () -> commit(FIRST, 10, Dependencies.NONE));
+    }
+
+    @Test
     void rejectsReusedTransactionId() {
         checker.checkProposal(FIRST, new long[] {TOKEN});
         assertViolation(Invariant.AGREEMENT, () -> checker.checkProposal(FIRST, new long[] {TOKEN}));
