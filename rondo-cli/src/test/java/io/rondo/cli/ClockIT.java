@@ -9,6 +9,7 @@ import com.datastax.oss.driver.api.core.CqlSession;
 import com.datastax.oss.driver.api.core.DriverException;
 import com.datastax.oss.driver.api.core.cql.ResultSet;
 import com.datastax.oss.driver.api.core.cql.Row;
+import com.datastax.oss.driver.api.core.cql.SimpleStatement;
 import com.datastax.oss.driver.api.core.servererrors.QueryValidationException;
 import com.datastax.oss.driver.api.core.uuid.Uuids;
 import io.rondo.cli.TestCluster.CommandResult;
@@ -131,6 +132,19 @@ class ClockIT {
     }
 
     @Test
+    void nowIgnoresTwoFastZonesAfterAFullStopWhileClusterTimeLags() throws IOException {
+        cluster.startWithSkew(-Duration.ofHours(1).toMillis(), "");
+        cluster.run("heal");
+        awaitRightDateOnEveryNode();
+        cluster.run("skew --node 1,2 --ms " + THREE_DAYS.toMillis());
+
+        cluster.run("kill --all");
+        cluster.run("restart --all");
+
+        awaitRightDateOnEveryNode();
+    }
+
+    @Test
     void restartedSurvivorRecoversRanges() {
         startWithDailyRow(3);
         cluster.run("wipe --node 1,2");
@@ -143,6 +157,22 @@ class ClockIT {
         });
         try (CqlSession session = cluster.connect(3)) {
             assertThat(readRow(session, DAILY_ROW)).isNotNull();
+        }
+    }
+
+    private void awaitRightDateOnEveryNode() {
+        SimpleStatement select = SimpleStatement.newInstance("SELECT currentTimestamp() FROM system.local");
+        try (CqlSession session = cluster.connect(3)) {
+            await().during(Duration.ofSeconds(3))
+                    .atMost(TestCluster.TIMEOUT)
+                    .ignoreExceptionsInstanceOf(DriverException.class)
+                    .untilAsserted(() -> assertThat(
+                                    session.getMetadata().getNodes().values())
+                            .hasSize(3)
+                            .map(node ->
+                                    session.execute(select.setNode(node)).one().getInstant(0))
+                            .allSatisfy(
+                                    date -> assertThat(date).isCloseTo(Instant.now(), within(2, ChronoUnit.MINUTES))));
         }
     }
 

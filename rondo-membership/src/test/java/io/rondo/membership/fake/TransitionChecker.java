@@ -66,8 +66,14 @@ public final class TransitionChecker {
         NodeSet target = before.target();
         Placement expected = switch (before.phase() + ">" + after.phase()) {
             case "STABLE>LEARNING" -> {
-                boolean growsToFive = range == states.firstEntry().getValue().topology().ranges().getMetadataRange()
-                        && source.size() == 3 && after.target().size() == 5;
+                boolean growsToFive = range
+                                == states.firstEntry()
+                                        .getValue()
+                                        .topology()
+                                        .ranges()
+                                        .getMetadataRange()
+                        && source.size() == 3
+                        && after.target().size() == 5;
                 assertThat(Move.subtract(after.target(), source).count()).isLessThanOrEqualTo(growsToFive ? 2 : 1);
                 assertThat(Move.subtract(source, after.target()).count()).isLessThanOrEqualTo(1);
                 yield new Placement(before.epoch(), Placement.Phase.LEARNING, source, after.target());

@@ -8,7 +8,6 @@ import io.rondo.cql.row.StoredRow;
 import io.rondo.protocol.bytes.ByteView;
 import io.rondo.protocol.ring.ClockGaps;
 import io.rondo.protocol.ring.ClockGaps.Gap;
-import io.rondo.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -18,10 +17,10 @@ class GapConversionTest {
     private static final long SECOND = 1_000_000;
 
     @Test
-    void cellKeepsItsExpiryUnderAnyGaps() {
+    void cellKeepsItsWriteTimeAndExpiryUnderAnyGaps() {
         SplittableRandom random = new SplittableRandom(1);
         for (int index = 0; index < 20_000; index++) {
-            GapConversion conversion = new GapConversion(createGaps(random), createGaps(random));
+            GapConversion conversion = new GapConversion(createGaps(random));
             long writeMicros = random.nextLong(500 * SECOND);
             long shiftMicros = random.nextBoolean() ? 0 : random.nextLong(100 * SECOND);
             int ttlSeconds = random.nextInt(1, 300);
@@ -30,28 +29,9 @@ class GapConversionTest {
 
             long expectedMicros =
                     conversion.source().computeExpiryMicros(writeMicros, ttlSeconds * SECOND) + shiftMicros;
-            assertThat(cell.getRemainingMicros(expectedMicros, conversion.target()))
-                    .isBetween(0L, SECOND);
+            assertThat(cell.getRemainingMicros(expectedMicros, ClockGaps.NONE)).isBetween(0L, SECOND);
+            assertThat(cell.getWriteMicros()).isEqualTo(writeMicros + shiftMicros);
         }
-    }
-
-    @Test
-    void cellKeepsItsWriteTimeAndTtlUnderTheSameGaps() {
-        ClockGaps gaps = new ClockGaps(List.of(new Gap(2, 10 * SECOND, 30 * SECOND, 1000 * SECOND + 1)));
-
-        Cell cell = convertCell(new GapConversion(gaps, gaps), 20 * SECOND, 60, 0);
-
-        assertThat(cell.getWriteMicros()).isEqualTo(20 * SECOND);
-        assertThat(cell.getTtlSeconds()).isEqualTo(60);
-    }
-
-    @Test
-    void cellThatIsDatedWithinAGapOfTheTargetKeepsItsWriteTime() {
-        ClockGaps gaps = new ClockGaps(List.of(new Gap(2, 10 * SECOND, 30 * SECOND, 1000 * SECOND)));
-
-        Cell cell = convertCell(new GapConversion(ClockGaps.NONE, gaps), 990 * SECOND, 60, 0);
-
-        KnownBug.expectFailure("K6", () -> assertThat(cell.getWriteMicros()).isEqualTo(990 * SECOND));
     }
 
     private static Cell convertCell(GapConversion conversion, long writeMicros, int ttlSeconds, long shiftMicros) {

@@ -82,7 +82,8 @@ public final class ProtocolChecker {
     public void checkCommit(TxnId id, Timestamp timestamp, long[] tokens, List<Dependencies> dependencies) {
         if (invalidatedIds.remove(id)) {
             // Only a forced range may have stored the invalidation. The commit then drops the transaction's commands.
-            if (!revocableInvalidationIds.contains(id) || LongStream.of(tokens).noneMatch(token -> predatesLoss(id, token))) {
+            if (!revocableInvalidationIds.contains(id)
+                    || LongStream.of(tokens).noneMatch(token -> predatesLoss(id, token))) {
                 throw trace.createViolation(Invariant.AGREEMENT, id, "was invalidated, and commits at", timestamp);
             }
             lostInvalidationIds.add(id);

@@ -1,14 +1,14 @@
 package io.rondo.simulator.ring;
 
-import io.rondo.protocol.ring.ClockGaps.Gap;
-import io.rondo.protocol.ring.ClockGaps;
-import java.util.TreeMap;
-import java.util.Map;
-import java.util.List;
 import io.rondo.membership.runtime.ClusterClock;
+import io.rondo.protocol.ring.ClockGaps;
+import io.rondo.protocol.ring.ClockGaps.Gap;
 import io.rondo.simulator.cluster.Machine;
 import io.rondo.simulator.core.Invariant;
 import io.rondo.simulator.core.Trace;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
 /** Checks that no wall clock has moved a node's cluster time, and that no usable time runs ahead of one that may have started a TTL. */
 final class ClusterTimeChecker {
@@ -87,7 +87,10 @@ final class ClusterTimeChecker {
         if (clock.mayStartTtl()) {
             lastStartsByGapCount.put(
                     gaps.gaps().size(),
-                    new TtlStart(nowMicros, clock.getContinuousMicros(), gaps.computeStoredTtlSeconds(TTL_SECONDS, nowMicros)));
+                    new TtlStart(
+                            nowMicros,
+                            clock.getContinuousMicros(),
+                            gaps.computeStoredTtlSeconds(TTL_SECONDS, nowMicros)));
         }
     }
 }
