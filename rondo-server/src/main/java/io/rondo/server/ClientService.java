@@ -3,12 +3,14 @@ package io.rondo.server;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
 import io.netty.handler.ssl.SslContext;
+import io.rondo.cql.TaskScheduler;
 import io.rondo.cql.auth.AccessControl;
 import io.rondo.cql.command.BoundedDatabase;
 import io.rondo.cql.metadata.WriteStamp;
 import io.rondo.cql.priority.LowPriorityService;
 import io.rondo.cql.reclaim.CoveredSchema;
 import io.rondo.cql.reclaim.Sweeper;
+import io.rondo.cql.request.RequestHost;
 import io.rondo.cql.request.RequestProcessor;
 import io.rondo.cql.request.RoleCommands;
 import io.rondo.cql.resend.ResendGuard;
@@ -16,6 +18,7 @@ import io.rondo.cql.row.Limits;
 import io.rondo.membership.Membership;
 import io.rondo.membership.register.RegisterName;
 import io.rondo.protocol.api.Database;
+import io.rondo.protocol.api.DeadlineDatabase;
 import io.rondo.protocol.api.DiskPressure;
 import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.api.WriteOrigin;
@@ -23,11 +26,13 @@ import io.rondo.protocol.api.WriteOrigin.ResponseStatus;
 import io.rondo.protocol.host.StorageUsage;
 import io.rondo.server.client.ClientInitializer;
 import io.rondo.server.client.ClientLimits;
+import io.rondo.server.loop.LoopRuntime;
 import io.rondo.server.loop.Sockets;
 import io.rondo.server.security.BoundedSslHandler;
 import io.rondo.server.security.UnauthenticatedConnections;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.security.SecureRandom;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -38,6 +43,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /** The CQL side of a member: request processing, the client port, and the reclamation of expired rows. */
 final class ClientService {
@@ -65,7 +71,7 @@ final class ClientService {
     /** Clients must log in if and only if {@code sslContext} is present, so no password travels in plain text. */
     ClientService(
             LoopGroup loops,
-            Database database,
+            DeadlineDatabase database,
             Supplier<StorageUsage> storageUsage,
             Membership membership,
             DriverView view,
@@ -84,16 +90,18 @@ final class ClientService {
 
         handshakeExecutor = lowPriority.getMetadataScheduler().createExecutor();
         Database boundedDatabase = new BoundedDatabase(database, Limits.MAX_INPUT_BYTES);
-        processor = new RequestProcessor(
-                boundedDatabase,
+        processor = new RequestProcessor(new RequestHost(
+                database,
                 membership.getRegister(RegisterName.SCHEMA),
                 view,
                 membership.getClock(),
-                executor,
+                new SecureRandom(),
+                TaskScheduler.of(executor),
                 lowPriority,
-                accessControl);
+                accessControl,
+                LoggerFactory.getLogger(RequestProcessor.class)::error));
         DeletionLog.logDeletions(membership.getRegister(RegisterName.SCHEMA), processor::getSchema, executor);
-        initializer = new ClientInitializer(processor, limits, view::getJoinProgress);
+        initializer = new ClientInitializer(LoopRuntime.SYSTEM, processor, limits, view::getJoinProgress);
         sweeper = new Sweeper(
                 boundedDatabase,
                 view.getRanges(),

@@ -427,11 +427,8 @@ final class RunningNode implements MembershipListener, AdministeredNode {
                 requireNonNull(driverView),
                 ClientLimits.createDefault(
                         loopCount,
-                        Duration.ofNanos(1000
-                                * config.engineSettings()
-                                        .apply(loopCount)
-                                        .limits()
-                                        .maxWaitMicros()),
+                        Duration.ofNanos(
+                                1000 * config.engineSettings().apply(loopCount).requestTimeoutMicros()),
                         config.announcementWindow()),
                 tls == null ? null : tls.cqlServer());
         clients = service;

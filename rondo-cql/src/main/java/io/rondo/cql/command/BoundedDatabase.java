@@ -13,11 +13,13 @@ import java.util.List;
  * {@code maxInputBytes} they fail with {@link Failure#RESULT_MEMORY}.
  */
 public record BoundedDatabase(Database database, int maxInputBytes) implements Database {
+    public static boolean needsLimit(Command command) {
+        return command instanceof ReadCommand || command instanceof ReclaimCommand || command instanceof PruneCommand;
+    }
+
     @Override
     public void submit(Command command, Callback<byte[]> callback) {
-        boolean needsLimit =
-                command instanceof ReadCommand || command instanceof ReclaimCommand || command instanceof PruneCommand;
-        if (!needsLimit) {
+        if (!needsLimit(command)) {
             database.submit(command, callback);
             return;
         }

@@ -49,8 +49,8 @@ public final class GuardedSubmission implements Callback<byte[]> {
                 chooseLossRule(execution.getClock(), id),
                 execution.getRanges(),
                 getInheritedLossMicros(execution, id, commandFactory),
-                execution.getFeatureLevel().supportsRelease07() || id.mayBePredictable()
-                        ? execution.findRequester()
+                execution.getCluster().getFeatureLevel().supportsRelease07() || id.mayBePredictable()
+                        ? execution.getCaller().findRequester()
                         : null);
         InputSizeCheck.submit(
                 execution,
@@ -87,7 +87,7 @@ public final class GuardedSubmission implements Callback<byte[]> {
         Clock clock = execution.getClock();
         long clusterMicros = clock.getClusterMicros();
         if ((id.isTooFarAhead(clusterMicros) && id.isTooFarAhead(clock.getCalendarMicros()))
-                || execution.getInheritedHorizon().restored().contains(id.getMillis())) {
+                || execution.getCluster().getInheritedHorizon().restored().contains(id.getMillis())) {
             return Proof.NONE;
         }
         if (!isDeletionRecorded(execution, id)) {
@@ -107,7 +107,7 @@ public final class GuardedSubmission implements Callback<byte[]> {
 
     private static long getInheritedLossMicros(
             Execution execution, RequestId id, Function<RequestGuard, Command> commandFactory) {
-        InheritedHorizon inherited = execution.getInheritedHorizon();
+        InheritedHorizon inherited = execution.getCluster().getInheritedHorizon();
         // This guard adds no token to those of the request.
         return inherited.losses().isEmpty()
                 ? 0
@@ -119,6 +119,6 @@ public final class GuardedSubmission implements Callback<byte[]> {
     }
 
     private static boolean isDeletionRecorded(Execution execution, RequestId id) {
-        return id.getMillis() > execution.getInheritedHorizon().unrecordedMillis();
+        return id.getMillis() > execution.getCluster().getInheritedHorizon().unrecordedMillis();
     }
 }

@@ -37,7 +37,7 @@ public final class OutcomeLookup implements Callback<byte[]> {
                 RequestGuard.LossRule.NONE,
                 execution.getRanges(),
                 0,
-                execution.findRequester());
+                execution.getCaller().findRequester());
         WriteCommand command = WriteCommand.create(
                 new long[] {token},
                 guard,

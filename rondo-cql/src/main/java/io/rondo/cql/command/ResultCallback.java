@@ -47,10 +47,10 @@ public final class ResultCallback implements Callback<byte[]> {
 
     @Override
     public void onSuccess(byte[] encoded) {
-        execution.addCost(storedRowNanos + Costs.estimateWrite(0, 0, encoded.length));
-        execution.recordRowReservation(encoded.length);
+        execution.getCostMeter().addCost(storedRowNanos + Costs.estimateWrite(0, 0, encoded.length));
+        execution.getMemoryMeter().recordRowReservation(encoded.length);
         if (CommandResult.hasOtherContext(encoded, resultContext)) {
-            deferResult(encoded, execution::runAtLowPriority);
+            deferResult(encoded, execution.getCostMeter()::runAtLowPriority);
         } else {
             formatResult(encoded);
         }
@@ -74,7 +74,7 @@ public final class ResultCallback implements Callback<byte[]> {
 
     private void deferResult(byte[] encoded, Executor executor) {
         try {
-            execution.addWorkingBytes(encoded.length);
+            execution.getMemoryMeter().addWorkingBytes(encoded.length);
         } catch (CqlException e) {
             failResult(encoded, e);
             return;

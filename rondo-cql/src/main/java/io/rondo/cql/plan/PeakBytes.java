@@ -2,7 +2,7 @@ package io.rondo.cql.plan;
 
 import java.util.function.LongConsumer;
 
-/** Counts the highest size of a buffer as {@linkplain Execution#addWorkingBytes working memory}. */
+/** Counts the highest size of a buffer as {@linkplain MemoryMeter#addWorkingBytes working memory}. */
 public final class PeakBytes {
     private final LongConsumer counter;
     private long countedBytes;

@@ -1,5 +1,6 @@
 package io.rondo.cql.plan;
 
+import io.rondo.cql.TaskScheduler;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -7,7 +8,6 @@ import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -18,25 +18,23 @@ public final class ReadBudget {
     /** Decoded rows and their result take up to six times their stored size. */
     private static final int HEAP_DIVISOR = 16;
 
-    private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(5);
-
     private final long maxBytes;
-    private final Duration timeout;
-    private final Executor executor;
+
+    private final TaskScheduler executor;
     private final NavigableSet<Reservation> waiting =
             new TreeSet<>(Comparator.comparingLong(reservation -> reservation.sequence));
     private long usedBytes;
     private long lastSequence;
 
     /** @param executor resumes the reads that have waited */
-    public ReadBudget(long maxBytes, Duration timeout, Executor executor) {
+    public ReadBudget(long maxBytes, TaskScheduler executor) {
         this.maxBytes = maxBytes;
-        this.timeout = timeout;
+
         this.executor = executor;
     }
 
-    public static ReadBudget createDefault(Executor executor) {
-        return new ReadBudget(Runtime.getRuntime().maxMemory() / HEAP_DIVISOR, DEFAULT_TIMEOUT, executor);
+    public static ReadBudget createDefault(TaskScheduler executor) {
+        return new ReadBudget(Runtime.getRuntime().maxMemory() / HEAP_DIVISOR, executor);
     }
 
     public synchronized Reservation createReservation() {
@@ -68,9 +66,9 @@ public final class ReadBudget {
 
         /**
          * Replaces the share with one of {@code byteCount}, at most the whole budget. The caller must hold no rows meanwhile. The
-         * result is false after the timeout.
+         * result is false after {@code timeout}.
          */
-        public CompletableFuture<Boolean> resize(long byteCount) {
+        public CompletableFuture<Boolean> resize(long byteCount, Duration timeout) {
             CompletableFuture<Boolean> result = new CompletableFuture<>();
             synchronized (ReadBudget.this) {
                 grant = result;
@@ -81,7 +79,10 @@ public final class ReadBudget {
                 }
             }
             grantWaiting();
-            return result.completeOnTimeout(false, timeout.toMillis(), TimeUnit.MILLISECONDS);
+            if (!result.isDone()) {
+                executor.withDelay(TimeUnit.MICROSECONDS.convert(timeout)).execute(() -> result.complete(false));
+            }
+            return result;
         }
 
         /** Replaces the share with one of {@code byteCount} if that needs no wait, and otherwise gives it up. */

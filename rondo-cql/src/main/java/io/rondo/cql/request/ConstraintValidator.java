@@ -4,9 +4,17 @@ import static java.util.Objects.requireNonNull;
 
 import io.rondo.cql.CqlException;
 import io.rondo.cql.StoredValue;
+import io.rondo.cql.command.BoundedDatabase;
 import io.rondo.cql.ddl.ConstraintEditor;
+import io.rondo.cql.plan.Caller;
+import io.rondo.cql.plan.ClusterMetadata;
+import io.rondo.cql.plan.CostMeter;
 import io.rondo.cql.plan.Execution;
+import io.rondo.cql.plan.InternalCaller;
+import io.rondo.cql.plan.MemoryMeter;
+import io.rondo.cql.plan.NoLimits;
 import io.rondo.cql.plan.Result;
+import io.rondo.cql.row.Limits;
 import io.rondo.cql.schema.Constraint;
 import io.rondo.cql.schema.Constraint.Validation;
 import io.rondo.cql.schema.Schema;
@@ -14,6 +22,7 @@ import io.rondo.cql.schema.Table;
 import io.rondo.cql.select.ValidationScan;
 import io.rondo.cql.select.ValidationScan.Violation;
 import io.rondo.cql.system.ClusterView;
+import io.rondo.protocol.api.Command;
 import io.rondo.protocol.api.Database;
 import io.rondo.protocol.host.Clock;
 import io.rondo.protocol.ring.Ranges;
@@ -112,7 +121,7 @@ final class ConstraintValidator {
 
     private CompletableFuture<Result.Rows> scanPage(ValidationScan scan, byte @Nullable [] pagingState) {
         PageExecution execution = new PageExecution(pagingState);
-        execution.runAtLowPriority(() -> scan.scanPage(execution));
+        execution.getCostMeter().runAtLowPriority(() -> scan.scanPage(execution));
         return execution.page;
     }
 
@@ -198,7 +207,7 @@ final class ConstraintValidator {
     }
 
     /** The read of one page at low priority. It outlives the request that has started the validation. */
-    private final class PageExecution implements Execution {
+    private final class PageExecution implements Execution, CostMeter {
         final CompletableFuture<Result.Rows> page = new CompletableFuture<>();
         private final byte @Nullable [] pagingState;
 
@@ -212,29 +221,40 @@ final class ConstraintValidator {
         }
 
         @Override
-        public int getPageSize() {
-            return PAGE_SIZE;
+        public long getSchemaVersion() {
+            return Command.ANY_SCHEMA_VERSION;
         }
 
         @Override
-        public byte @Nullable [] getPagingState() {
-            return pagingState;
+        public Caller getCaller() {
+            return new InternalCaller(PAGE_SIZE, pagingState, null);
         }
 
         @Override
-        public byte @Nullable [] getRequestId() {
-            return null;
+        public ClusterMetadata getCluster() {
+            return environment;
         }
 
         @Override
-        public Schema getSchema() {
-            return environment.schema().getSnapshot().value();
+        public CostMeter getCostMeter() {
+            return this;
         }
 
         @Override
-        public CompletableFuture<Boolean> checkSchemaCoverage(long version) {
-            return environment.cluster().checkSchemaCoverage(version);
+        public MemoryMeter getMemoryMeter() {
+            return NoLimits.INSTANCE;
         }
+
+        @Override
+        public boolean predictExpensive(long token, long knownNanos) {
+            return false;
+        }
+
+        @Override
+        public void expectCost(long knownNanos) {}
+
+        @Override
+        public void addComputation(long costNanos) {}
 
         @Override
         public boolean addCost(long costNanos) {
@@ -252,7 +272,7 @@ final class ConstraintValidator {
 
         @Override
         public Database getDatabase() {
-            return environment.database();
+            return new BoundedDatabase(environment.database(), Limits.MAX_INPUT_BYTES);
         }
 
         @Override

@@ -1,38 +1,83 @@
 package io.rondo.cql.request;
 
+import io.rondo.cql.CqlException;
 import io.rondo.cql.StoredValue;
+import io.rondo.cql.TaskScheduler;
 import io.rondo.cql.auth.AccessControl;
+import io.rondo.cql.horizon.InheritedHorizon;
 import io.rondo.cql.metadata.ResponseTracker;
+import io.rondo.cql.plan.ClusterMetadata;
 import io.rondo.cql.plan.ReadBudget;
 import io.rondo.cql.priority.LowPriorityService;
 import io.rondo.cql.resend.ResendGuard;
 import io.rondo.cql.schema.Schema;
 import io.rondo.cql.system.ClusterView;
 import io.rondo.cql.system.SystemTables;
-import io.rondo.protocol.api.Database;
+import io.rondo.protocol.api.DeadlineDatabase;
 import io.rondo.protocol.host.Clock;
-import java.util.concurrent.Executor;
+import io.rondo.protocol.ring.FeatureLevel;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What statements need from the node.
+ * What the requests of a node share: the parts of its {@link RequestHost}, and the state built on them.
  *
- * @param executor runs changes of the metadata, for which cheap requests may wait
  * @param refusalCounts indexed by the ordinal of the reason
- * @param accessControl null if clients need not log in
  */
 record Environment(
-        Database database,
+        DeadlineDatabase database,
         StoredValue<Schema> schema,
         ClusterView cluster,
         SystemTables systemTables,
         Clock clock,
-        Executor executor,
+        RandomGenerator random,
+        TaskScheduler executor,
         LowPriorityService lowPriority,
         ReadBudget readBudget,
+        WorkingMemory workingMemory,
         ResendGuard resendGuard,
         ResponseTracker responseTracker,
         PreparationTracker preparationTracker,
         AtomicLongArray refusalCounts,
-        @Nullable AccessControl accessControl) {}
+        @Nullable AccessControl accessControl,
+        BiConsumer<String, Throwable> defectListener)
+        implements ClusterMetadata {
+    /**
+     * Passes the result of {@code resolver} to {@code continuation}. If the resolver finds the statement invalid, this node may lack a
+     * recent schema change, so it fetches the schema and tries once more.
+     */
+    <T> Transition resolveInSchema(
+            Function<StoredValue.Snapshot<Schema>, T> resolver, Function<T, Transition> continuation) {
+        T result;
+        try {
+            result = resolver.apply(schema.getSnapshot());
+        } catch (CqlException e) {
+            return new Transition.Await<>(schema.refresh(), resolver.andThen(continuation));
+        }
+        return continuation.apply(result);
+    }
+
+    @Override
+    public FeatureLevel getFeatureLevel() {
+        return cluster.getFeatureLevel();
+    }
+
+    @Override
+    public Schema getSchema() {
+        return schema.getSnapshot().value();
+    }
+
+    @Override
+    public CompletableFuture<Boolean> checkSchemaCoverage(long version) {
+        return cluster.checkSchemaCoverage(version);
+    }
+
+    @Override
+    public InheritedHorizon getInheritedHorizon() {
+        return getSchema().inheritedHorizon();
+    }
+}

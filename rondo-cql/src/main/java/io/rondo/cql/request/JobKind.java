@@ -1,28 +1,26 @@
 package io.rondo.cql.request;
 
-import java.time.Duration;
-
-/** The kinds of expensive requests, with the time for which each may wait for its start. */
+/** The kinds of expensive requests, with the time by which each extends its {@link Deadline}. */
 enum JobKind {
     READ(5),
-    /** As in the engine: a later start could apply a write after the Java driver has abandoned it. */
-    WRITE(1),
+    /** A later start could apply a write after the Java driver has abandoned it. */
+    WRITE(0),
     /** A statement whose text is too long to parse on an event loop. */
     LONG_TEXT(10),
     /** A read whose expressions or filters cost far more than its rows. */
     COMPUTED_READ(5),
-    /** The same for a write, whose start is limited as for {@link #WRITE}. */
-    COMPUTED_WRITE(1),
-    /** A preparation, a schema change or a read of a system table.  */
+    /** The same for a write. */
+    COMPUTED_WRITE(0),
+    /** A preparation, a schema change or a read of a system table. */
     METADATA(30);
 
-    private final Duration startTimeout;
+    private final short extensionSeconds;
 
-    JobKind(int startTimeoutSeconds) {
-        startTimeout = Duration.ofSeconds(startTimeoutSeconds);
+    JobKind(int extensionSeconds) {
+        this.extensionSeconds = (short) extensionSeconds;
     }
 
-    Duration getStartTimeout() {
-        return startTimeout;
+    short getExtensionSeconds() {
+        return extensionSeconds;
     }
 }

@@ -14,7 +14,8 @@ import java.util.List;
 import java.util.Set;
 
 /** The statements of a BATCH message, combined into one plan. Immutable. */
-record PlannedBatch(Plan plan, long schemaVersion, List<Grant> requiredGrants, ResultMetadata.Cache metadataCache) {
+record PlannedBatch(Plan plan, long schemaVersion, List<Grant> requiredGrants, ResultMetadata.Cache metadataCache)
+        implements PlannedRequest {
     static PlannedBatch combine(BatchMessage batch, List<PlannedStatement> statements) {
         for (int index = 0; index < statements.size(); index++) {
             BoundValues.checkCount(
@@ -29,12 +30,37 @@ record PlannedBatch(Plan plan, long schemaVersion, List<Grant> requiredGrants, R
                         "Statement " + plans.size() + " of the batch is not an INSERT, UPDATE or DELETE");
             }
             plans.add(requireNonNull(statement.getPlan()));
-            grants.addAll(statement.getRequiredGrants());
+            grants.addAll(statement.getRequiredGrants(false));
         }
         long schemaVersion = statements.isEmpty()
                 ? Command.ANY_SCHEMA_VERSION
                 : statements.getFirst().getSchemaVersion();
         return new PlannedBatch(
                 Planner.combine(batch.kind, plans), schemaVersion, List.copyOf(grants), new ResultMetadata.Cache());
+    }
+
+    @Override
+    public Plan getPlan() {
+        return plan;
+    }
+
+    @Override
+    public long getSchemaVersion() {
+        return schemaVersion;
+    }
+
+    @Override
+    public List<Grant> getRequiredGrants(boolean hasRequestId) {
+        return requiredGrants;
+    }
+
+    @Override
+    public ResultMetadata.Cache getMetadataCache() {
+        return metadataCache;
+    }
+
+    @Override
+    public boolean isWrite() {
+        return true;
     }
 }

@@ -23,7 +23,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A statement, resolved against one version of the schema. Immutable. */
-final class PlannedStatement {
+final class PlannedStatement implements PlannedRequest {
     private static final long HEAP_BYTES_PER_STATEMENT = 1024;
     private static final long HEAP_BYTES_PER_CHARACTER = 6;
 
@@ -106,13 +106,13 @@ final class PlannedStatement {
                 + sharedBytes);
     }
 
-    long getSchemaVersion() {
+    @Override
+    public long getSchemaVersion() {
         return schemaVersion;
     }
 
-    /** Null unless this is a {@link DataStatement}. */
-    @Nullable
-    Plan getPlan() {
+    @Override
+    public @Nullable Plan getPlan() {
         return plan;
     }
 
@@ -122,8 +122,9 @@ final class PlannedStatement {
         return generatedTable;
     }
 
-    List<Grant> getRequiredGrants() {
-        return requiredGrants;
+    @Override
+    public List<Grant> getRequiredGrants(boolean hasRequestId) {
+        return Grant.extendForRequestId(requiredGrants, getStatement(), hasRequestId);
     }
 
     Set<Table> getTables() {
@@ -139,7 +140,8 @@ final class PlannedStatement {
         return mayBeRedefined && !resultColumns.isEmpty();
     }
 
-    boolean isWrite() {
+    @Override
+    public boolean isWrite() {
         return !(source.parsed().statement() instanceof DataStatement.Select);
     }
 
@@ -187,7 +189,8 @@ final class PlannedStatement {
         return costPredictor;
     }
 
-    ResultMetadata.Cache getMetadataCache() {
+    @Override
+    public ResultMetadata.Cache getMetadataCache() {
         return metadataCache;
     }
 }

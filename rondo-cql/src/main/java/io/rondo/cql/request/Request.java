@@ -1,102 +1,135 @@
 package io.rondo.cql.request;
 
-import static java.util.Objects.requireNonNull;
-
 import com.datastax.oss.protocol.internal.Message;
-import com.datastax.oss.protocol.internal.ProtocolConstants.ConsistencyLevel;
 import com.datastax.oss.protocol.internal.response.error.Unprepared;
 import io.rondo.cql.CqlException;
-import io.rondo.cql.OverloadedException;
-import io.rondo.cql.StaleSchemaException;
 import io.rondo.cql.StoredValue;
-import io.rondo.cql.UnknownNameException;
 import io.rondo.cql.auth.AccessControl;
-import io.rondo.cql.auth.Grant;
 import io.rondo.cql.auth.Identity;
-import io.rondo.cql.command.OutcomeLookup;
 import io.rondo.cql.driver.DriverTrait;
-import io.rondo.cql.horizon.InheritedHorizon;
+import io.rondo.cql.plan.Caller;
 import io.rondo.cql.plan.CopyProtection;
-import io.rondo.cql.plan.Plan;
-import io.rondo.cql.plan.ReadBudget;
 import io.rondo.cql.plan.RequestMode;
 import io.rondo.cql.plan.Requester;
-import io.rondo.cql.plan.Result;
-import io.rondo.cql.priority.Costs;
 import io.rondo.cql.schema.Schema;
-import io.rondo.cql.schema.Table;
-import io.rondo.cql.system.SystemTables;
+import io.rondo.cql.syntax.ParsedStatement;
+import io.rondo.cql.syntax.StatementParser;
 import io.rondo.cql.type.ColumnSpec;
 import io.rondo.cql.type.Values;
-import io.rondo.protocol.api.Command;
-import io.rondo.protocol.api.Database;
-import io.rondo.protocol.api.Failure;
-import io.rondo.protocol.host.Clock;
-import io.rondo.protocol.ring.FeatureLevel;
-import io.rondo.protocol.ring.Ranges;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.BiConsumer;
-import java.util.function.Consumer;
-import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/** One request, from its frame to its response. One thread at a time works on it. */
-final class Request extends BoundedExecution {
-    private static final Logger LOG = LoggerFactory.getLogger(Request.class);
-
+/** What a client has sent, and the state of that request in the {@link RequestPipeline}. One thread at a time works on it. */
+final class Request implements Caller {
     private static final int UUID_BYTES = 16;
-    private static final int MAX_RESTART_COUNT = 8;
 
-    private final Environment environment;
-
-    private final RequestFrame frame;
+    private final RequestPipeline pipeline;
+    private final Session session;
     private final Session.Snapshot arrival;
-    private final Consumer<Request> dispatcher;
-    private final BiConsumer<Request, CqlException> refusalHandler;
-    private Database database;
-    private Ranges ranges;
-    private byte[] @Nullable [] values = StatementMessage.NO_VALUES;
-    private ResultMetadata.@Nullable Cache metadataCache;
-    private boolean omitsColumns;
-    private ReadBudget.@Nullable Reservation readReservation;
-    private long schemaVersion = Command.ANY_SCHEMA_VERSION;
-    private Set<Table> tables = Set.of();
-    private List<Grant> requiredGrants = List.of();
-    private int restartCount;
-    private boolean mayHaveWritten;
-    private boolean isWriteSubmitted;
-    private boolean isRefused;
-    private List<ColumnSpec> resultColumns = List.of();
-    private boolean isAnswered;
+    private final Deadline deadline;
+    private final RequestFrame frame;
+    private final RequestCostMeter costMeter = new RequestCostMeter(this);
+    private final RequestMemoryMeter memoryMeter = new RequestMemoryMeter(this);
+    private Attempt attempt = new Attempt(this);
+    private Stage stage = Stage.AUTHENTICATE;
+    private byte retryCount;
+    private boolean hasResponse;
     private byte @Nullable [] preparedId;
     private @Nullable ResendStage resendStage;
 
-    /**
-     * @param dispatcher plans and runs the request, again each time its schema turns out to be stale
-     * @param refusalHandler answers a request that was refused before its stored outcome, if it has one, was read
-     */
     Request(
-            Environment environment,
+            RequestPipeline pipeline,
             Session session,
             Session.Snapshot arrival,
-            RequestFrame frame,
-            Consumer<Request> dispatcher,
-            BiConsumer<Request, CqlException> refusalHandler) {
-        super(environment.lowPriority(), session, frame.byteCount());
-        this.environment = environment;
-        this.frame = frame;
-        this.dispatcher = dispatcher;
-        this.refusalHandler = refusalHandler;
+            Deadline deadline,
+            RequestFrame frame) {
+        this.pipeline = pipeline;
+        this.session = session;
         this.arrival = arrival;
+        this.deadline = deadline;
+        this.frame = frame;
+    }
 
-        database = environment.database();
-        ranges = environment.cluster().getRanges();
+    Environment getEnvironment() {
+        return pipeline.getEnvironment();
+    }
+
+    Session getSession() {
+        return session;
+    }
+
+    Deadline getDeadline() {
+        return deadline;
+    }
+
+    RequestCostMeter getCostMeter() {
+        return costMeter;
+    }
+
+    RequestMemoryMeter getMemoryMeter() {
+        return memoryMeter;
+    }
+
+    Stage getStage() {
+        return stage;
+    }
+
+    void setStage(Stage newStage) {
+        stage = newStage;
+    }
+
+    /** See {@link RequestPipeline#runFrom}. */
+    void runFrom(Stage firstStage) {
+        pipeline.runFrom(this, firstStage);
+    }
+
+    /** See {@link RequestPipeline#resumeStage}. */
+    void resumeStage(Supplier<Transition> continuation) {
+        pipeline.resumeStage(this, continuation);
+    }
+
+    Attempt getAttempt() {
+        return attempt;
+    }
+
+    /** Discards the current attempt, which must have ended, and releases its memory. */
+    void replaceAttempt() {
+        attempt = new Attempt(this);
+        memoryMeter.releaseMemory();
+    }
+
+    /** Counts a wait for a newer schema, and returns their number. */
+    int countRetry() {
+        return ++retryCount;
+    }
+
+    /** Parses {@code text}. Its parse tree counts as working memory meanwhile, and its syntax tree until the response. */
+    StatementSource parseStatement(String text) {
+        ParsedStatement parsed = StatementParser.parse(
+                text,
+                tokenCount -> memoryMeter.addWorkingBytes((long) tokenCount * ParsedStatement.PARSING_BYTES_PER_TOKEN));
+        memoryMeter.addWorkingBytes(
+                parsed.estimateHeapBytes() - (long) parsed.tokenCount() * ParsedStatement.PARSING_BYTES_PER_TOKEN);
+        return new StatementSource(parsed, getKeyspace());
+    }
+
+    /** Makes a plan that no cache keeps, and that therefore counts as working memory. */
+    PlannedStatement planSource(StatementSource source, StoredValue.Snapshot<Schema> schema) {
+        PlannedStatement planned = new PlannedStatement(source.parsed(), source.keyspace(), schema);
+        memoryMeter.addWorkingBytes(planned.getDerivedBytes());
+        return planned;
+    }
+
+    @Override
+    public boolean isCancelled() {
+        return session.isClosed();
+    }
+
+    RequestFrame getFrame() {
+        return frame;
     }
 
     Message getMessage() {
@@ -111,7 +144,7 @@ final class Request extends BoundedExecution {
 
     /** {@link Session#getPreparedVersion} when the request arrived. */
     long getPreparedVersion(PreparedStatement prepared) {
-        return getSession().getPreparedVersion(prepared, arrival);
+        return session.getPreparedVersion(prepared, arrival);
     }
 
     /** Records that the driver can prepare the statement with {@code id} again, unless a {@code USE} has since changed its meaning. */
@@ -135,14 +168,9 @@ final class Request extends BoundedExecution {
 
     ResendStage getResendStage() {
         if (resendStage == null) {
-            resendStage = new ResendStage(environment, this);
+            resendStage = new ResendStage(getEnvironment(), this);
         }
         return resendStage;
-    }
-
-    /** Whether the size of the frame alone makes the request expensive. */
-    boolean isLarge() {
-        return Costs.estimateWrite(0, 0, frame.byteCount()) >= Costs.MIN_EXPENSIVE_NANOS;
     }
 
     /** The Java driver's request ID generator puts a text of another length under the same key. */
@@ -155,292 +183,50 @@ final class Request extends BoundedExecution {
         return frame.requestId() != null;
     }
 
-    /** Unless {@code boundValues} is empty, {@link #executeStatement} uses it in place of the values of the message. */
-    void setBoundValues(byte[] @Nullable [] boundValues) {
-        values = boundValues;
-    }
-
-    void setRequiredGrants(List<Grant> grants) {
-        requiredGrants = grants;
-    }
-
     /** The error for a required grant that the role lacks, under the newest roles that this node knows. */
     @Nullable
     CqlException findDenial() {
         Identity identity = findIdentity();
-        return identity == null ? null : identity.findDenial(requiredGrants);
+        return identity == null ? null : identity.findDenial(attempt.getRequiredGrants());
     }
 
     @Override
     public @Nullable Requester findRequester() {
         Identity identity = findIdentity();
-        return identity == null ? null : identity.createRequester(requiredGrants, !mayHaveWritten);
+        return identity == null ? null : identity.createRequester(attempt.getRequiredGrants(), !attempt.isWrite());
     }
 
     private @Nullable Identity findIdentity() {
-        AccessControl accessControl = environment.accessControl();
-        return accessControl == null ? null : getSession().getIdentity(accessControl);
-    }
-
-    void executeStatement(PlannedStatement planned, Plan plan) {
-        metadataCache = planned.getMetadataCache();
-        resultColumns = planned.getResultColumns();
-        omitsColumns = skipsMetadata() && planned.hasKnownResultColumns();
-        if (values.length == 0) {
-            values = BoundValues.bind(plan.getVariables(), (StatementMessage) frame.message());
-        }
-        Table generatedTable = planned.getGeneratedTable();
-        if (generatedTable != null) {
-            database = environment
-                    .systemTables()
-                    .getDatabase(generatedTable, environment.schema().getSnapshot());
-            ranges = SystemTables.RANGES;
-        } else {
-            checkNodeHealth();
-            schemaVersion = planned.getSchemaVersion();
-            tables = planned.getTables();
-        }
-        mayHaveWritten = planned.isWrite();
-        plan.execute(this);
-    }
-
-    void executeBatch(PlannedBatch batch, byte[] @Nullable [] batchValues) {
-        checkNodeHealth();
-        schemaVersion = batch.schemaVersion();
-        metadataCache = batch.metadataCache();
-        values = batchValues;
-        setPredictor(getSession().getCostPredictor());
-        mayHaveWritten = true;
-        batch.plan().execute(this);
-    }
-
-    /** Sets the inputs of a {@link ResendLookup}. */
-    void startLookup(long currentSchemaVersion, byte[] @Nullable [] boundValues, List<ColumnSpec> preparedColumns) {
-        resultColumns = preparedColumns;
-        schemaVersion = currentSchemaVersion;
-        values = boundValues;
-        metadataCache = null;
-        mayHaveWritten = true;
-    }
-
-    private void checkNodeHealth() {
-        String impairment = environment.cluster().findImpairment();
-        if (impairment != null) {
-            throw CqlException.unavailable(
-                    "This node sheds its clients, because " + impairment + "; nothing was applied");
-        }
+        AccessControl accessControl = getEnvironment().accessControl();
+        return accessControl == null ? null : session.getIdentity(accessControl);
     }
 
     boolean skipsMetadata() {
         return frame.message() instanceof StatementMessage statement && statement.skipsMetadata;
     }
 
-    /** From now on an unexpected exception is reported as a timeout, because drivers resend after a server error. */
-    void markWriteStarted() {
-        mayHaveWritten = true;
-    }
-
-    @Override
-    Runnable wrapWithErrorHandler(Runnable step) {
-        return () -> {
-            try {
-                step.run();
-            } catch (RuntimeException e) {
-                failWith(e);
-            }
-        };
-    }
-
-    /**
-     * Passes the result of {@code resolver} to {@code action}. If the resolver finds the statement invalid, this node may
-     * lack a recent schema change, so it fetches the schema and tries once more.
-     */
-    <T> void resolve(Function<StoredValue.Snapshot<Schema>, T> resolver, Consumer<T> action) {
-        StoredValue<Schema> schema = environment.schema();
-        T result;
-        try {
-            result = resolver.apply(schema.getSnapshot());
-        } catch (CqlException e) {
-            continueAfter(schema.refresh(), snapshot -> action.accept(resolver.apply(snapshot)));
-            return;
-        }
-        action.accept(result);
-    }
-
-    /** Runs {@code action} once {@code future} succeeds. A failure of either fails this request. */
-    <T> void continueAfter(CompletableFuture<T> future, Consumer<T> action) {
-        var _ = future.thenAccept(action).whenComplete((_, error) -> {
-            if (error != null) {
-                failWith(requireNonNull(error.getCause()));
-            }
-        });
-    }
-
-    void failWith(Throwable exception) {
-        if (exception instanceof CqlException error) {
-            fail(error);
-            return;
-        }
-        LOG.error("Unexpected failure of a request with opcode {}", frame.message().opcode, exception);
-        fail(
-                mayHaveWritten
-                        ? CqlException.ofWriteFailure(Failure.TIMEOUT)
-                        : CqlException.serverError(exception.toString()));
-    }
-
-    void respond(Message response) {
-        respond(response, List.of());
-    }
-
-    void respond(Message response, List<String> warnings) {
-        if (!isAnswered) {
-            isAnswered = true;
-            finishMetering();
+    void sendResponse(Message response, List<String> warnings) {
+        if (!hasResponse) {
+            hasResponse = true;
+            attempt.discardResult();
+            costMeter.finishMetering(attempt.findError() == null);
             if (resendStage != null || response instanceof Unprepared) {
                 getResendStage().recordResponse(response);
             }
-            getSession().getResponder().respond(frame.streamId(), response, warnings);
+            session.getResponder().respond(frame.streamId(), response, warnings);
             if (resendStage != null) {
-                getSession().getResponder().runAfterFlush(resendStage::recordFlush);
+                session.getResponder().runAfterFlush(resendStage::recordFlush);
             }
-            if (holdsWorkingMemory()) {
-                getSession().getResponder().runAfterResponses(this::releaseWorkingBytes);
-            }
-            if (readReservation != null) {
-                getSession().getResponder().runAfterResponses(readReservation::release);
+            if (memoryMeter.holdsMemory()) {
+                session.getResponder().runAfterResponses(memoryMeter::releaseMemory);
             }
         }
-    }
-
-    @Override
-    public void complete(Result result) {
-        if (!isStaleRead()) {
-            respondWithResult(result);
-            return;
-        }
-        // A long scan would otherwise never finish while other tables keep changing.
-        Result copy = result instanceof Result.Rows rows ? rows.copy() : result;
-        long fence = environment.cluster().getSchemaFence();
-        continueAfter(environment.schema().refreshIfBelow(fence), schema -> {
-            if (schema.version() < fence && ++restartCount < MAX_RESTART_COUNT) {
-                complete(copy);
-            } else if (schema.version() >= fence
-                    && tables.stream().allMatch(schema.value()::hasTable)
-                    && findDenial() == null) {
-                respondWithResult(copy);
-            } else {
-                restart();
-            }
-        });
-    }
-
-    private void respondWithResult(Result result) {
-        trainPredictor();
-        if (!(result instanceof Result.Rows rows)) {
-            respond(com.datastax.oss.protocol.internal.response.result.Void.INSTANCE);
-            return;
-        }
-        ResultMetadata metadata = Objects.requireNonNullElseGet(metadataCache, ResultMetadata.Cache::new)
-                .getMetadata(rows.columns());
-        respond(new RowsMessage(metadata, omitsColumns, rows, mayHaveWritten));
-    }
-
-    @Override
-    public void fail(CqlException error) {
-        if (error instanceof LongComputationException) {
-            JobKind kind = mayHaveWritten ? JobKind.COMPUTED_WRITE : JobKind.COMPUTED_READ;
-            resetAttempt();
-            runInNewJob(kind, () -> dispatcher.accept(this));
-        } else if (error instanceof StaleSchemaException || isStaleRead()) {
-            restart();
-        } else if (mayLackSchemaChange(error)) {
-            retryIfSchemaAdvances(error);
-        } else {
-            finishWithError(error);
-        }
-    }
-
-    private void finishWithError(CqlException error) {
-        boolean precedesOutcome = isWriteSubmitted
-                ? OutcomeLookup.precedesOutcome(error)
-                : error.isValidationError() || error instanceof UnpreparedException;
-        if (precedesOutcome && !isRefused) {
-            resetAttempt();
-            isRefused = true;
-            refusalHandler.accept(this, error);
-        } else {
-            respondWithError(error);
-        }
-    }
-
-    /** A value, such as that of INSERT JSON, can name a column or field that this node does not know yet. */
-    private boolean mayLackSchemaChange(CqlException error) {
-        return error instanceof UnknownNameException
-                && schemaVersion != Command.ANY_SCHEMA_VERSION
-                && !isWriteSubmitted;
-    }
-
-    private void retryIfSchemaAdvances(CqlException error) {
-        long plannedVersion = schemaVersion;
-        resetAttempt();
-        continueAfter(environment.schema().refresh(), schema -> {
-            if (schema.version() > plannedVersion && ++restartCount <= MAX_RESTART_COUNT) {
-                dispatcher.accept(this);
-            } else {
-                finishWithError(error);
-            }
-        });
-    }
-
-    /** Replicas refuse a stale write before it commits. A read has no effect, so it is checked after it has run. */
-    private boolean isStaleRead() {
-        return !mayHaveWritten && schemaVersion < environment.cluster().getSchemaFence();
-    }
-
-    /** Fetches the schema of the fence, and runs the request again. Nothing has been applied. */
-    private void restart() {
-        resetAttempt();
-        if (++restartCount > MAX_RESTART_COUNT) {
-            respondWithError(new StaleSchemaException());
-        } else {
-            continueAfter(
-                    environment.schema().refreshIfBelow(environment.cluster().getSchemaFence()),
-                    _ -> dispatcher.accept(this));
-        }
-    }
-
-    private void resetAttempt() {
-        schemaVersion = Command.ANY_SCHEMA_VERSION;
-        mayHaveWritten = false;
-        isWriteSubmitted = false;
-        isRefused = false;
-        values = StatementMessage.NO_VALUES;
-        releaseWorkingBytes();
-        if (readReservation != null) {
-            readReservation.release();
-        }
-    }
-
-    void respondWithError(CqlException error) {
-        int consistency = switch (frame.message()) {
-            case StatementMessage statement -> statement.consistency;
-            case BatchMessage batch -> batch.consistency;
-            default -> ConsistencyLevel.ONE;
-        };
-        // Drivers cannot decode an error with an unknown consistency level.
-        int knownConsistency = consistency <= ConsistencyLevel.LOCAL_ONE ? consistency : ConsistencyLevel.QUORUM;
-        respond(Responses.toError(error, knownConsistency, environment));
-    }
-
-    @Override
-    public byte[] @Nullable [] getValues() {
-        return values;
     }
 
     @Override
     public List<ColumnSpec> getPreparedColumns() {
-        return skipsMetadata() && getSession().getDriver().has(DriverTrait.DECODES_BY_PREPARED_COLUMNS)
-                ? resultColumns
+        return skipsMetadata() && session.getDriver().has(DriverTrait.DECODES_BY_PREPARED_COLUMNS)
+                ? attempt.getPreparedColumns()
                 : List.of();
     }
 
@@ -494,101 +280,6 @@ final class Request extends BoundedExecution {
 
     @Override
     public boolean resendsAnyWrite() {
-        return getSession().getDriver().has(DriverTrait.RESENDS_ANY_WRITE);
-    }
-
-    @Override
-    public long getSchemaVersion() {
-        return schemaVersion;
-    }
-
-    @Override
-    public FeatureLevel getFeatureLevel() {
-        return environment.cluster().getFeatureLevel();
-    }
-
-    @Override
-    public InheritedHorizon getInheritedHorizon() {
-        return getSchema().inheritedHorizon();
-    }
-
-    @Override
-    public Schema getSchema() {
-        return environment.schema().getSnapshot().value();
-    }
-
-    @Override
-    public CompletableFuture<Boolean> checkSchemaCoverage(long version) {
-        return environment.cluster().checkSchemaCoverage(version);
-    }
-
-    @Override
-    public void reserveReadBytes(long byteCount, Runnable fetch) {
-        // Drivers need the system tables to connect.
-        if (isOnSystemTable()) {
-            fetch.run();
-            return;
-        }
-        continueAfter(getReadReservation().resize(byteCount), isGranted -> {
-            if (!isGranted || isCancelled()) {
-                throw new OverloadedException(Failure.RESULT_MEMORY);
-            }
-            recordRowReservation(getReadReservation().getHeldBytes());
-            if (isExpensive()) {
-                runAtLowPriority(fetch);
-            } else {
-                fetch.run();
-            }
-        });
-    }
-
-    @Override
-    public boolean tryReserveReadBytes(long byteCount) {
-        boolean isGranted = isOnSystemTable() || getReadReservation().tryResize(byteCount);
-        recordRowReservation(getReadReservation().getHeldBytes());
-        return isGranted;
-    }
-
-    @Override
-    boolean isOnSystemTable() {
-        return !database.equals(environment.database());
-    }
-
-    private ReadBudget.Reservation getReadReservation() {
-        if (readReservation == null) {
-            readReservation = environment.readBudget().createReservation();
-        }
-        return readReservation;
-    }
-
-    @Override
-    public void runAtLowPriority(Runnable step) {
-        runAtLowPriority(mayHaveWritten ? JobKind.WRITE : JobKind.READ, step);
-    }
-
-    @Override
-    boolean isWrite() {
-        return mayHaveWritten;
-    }
-
-    @Override
-    boolean isWriteSubmitted() {
-        return isWriteSubmitted;
-    }
-
-    @Override
-    public Database getDatabase() {
-        isWriteSubmitted = mayHaveWritten;
-        return database;
-    }
-
-    @Override
-    public Ranges getRanges() {
-        return ranges;
-    }
-
-    @Override
-    public Clock getClock() {
-        return environment.clock();
+        return session.getDriver().has(DriverTrait.RESENDS_ANY_WRITE);
     }
 }

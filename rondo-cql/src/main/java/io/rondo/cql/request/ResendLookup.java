@@ -2,11 +2,11 @@ package io.rondo.cql.request;
 
 import io.rondo.cql.CqlException;
 import io.rondo.cql.StoredValue;
-import io.rondo.cql.auth.Grant;
 import io.rondo.cql.driver.Driver;
 import io.rondo.cql.driver.DriverTrait;
-import io.rondo.cql.plan.Plan;
 import io.rondo.cql.priority.LowPriorityThread;
+import io.rondo.cql.request.Transition.Move;
+import io.rondo.cql.request.Transition.Offload;
 import io.rondo.cql.schema.FormerSchemas;
 import io.rondo.cql.schema.Schema;
 import io.rondo.cql.write.CommandPlan;
@@ -51,15 +51,13 @@ final class ResendLookup {
         };
     }
 
-    /** Answers {@code request} with its stored result if it has one, and otherwise with {@code refusal}. */
-    static void answerRefusal(
+    /** Replaces {@code refusal}, the outcome of the attempt, with the stored result of {@code request} if it has one. */
+    static Transition searchOutcome(
             Request request, CqlException refusal, PreparedStatements statements, StoredValue<Schema> schema) {
         ResendLookup lookup = new ResendLookup(request, refusal);
-        if (lookup.findStatements(statements)) {
-            request.runAtLowPriority(JobKind.LONG_TEXT, () -> lookup.startSearch(schema.getSnapshot()));
-        } else {
-            request.respondWithError(refusal);
-        }
+        return lookup.findStatements(statements)
+                ? new Offload(JobKind.LONG_TEXT, () -> lookup.startSearch(schema.getSnapshot()))
+                : Move.NEXT;
     }
 
     /** Fills {@link #prepared}, and returns whether the request may have an outcome that only a lookup can reach. */
@@ -86,7 +84,7 @@ final class ResendLookup {
         return REQUEST_ID_KEYWORD.matcher(text).find();
     }
 
-    private void startSearch(StoredValue.Snapshot<Schema> schema) {
+    private Transition startSearch(StoredValue.Snapshot<Schema> schema) {
         schemaVersion = schema.version();
         checkPreparedColumns();
         try {
@@ -95,10 +93,7 @@ final class ResendLookup {
                 PreparedStatement statement = prepared.get(index);
                 sources.add(
                         statement == null
-                                ? new StatementSource(
-                                        request.parseStatement(
-                                                entries.get(index).text()),
-                                        request.getKeyspace())
+                                ? request.parseStatement(entries.get(index).text())
                                 : statement.getPlanned().getSource());
                 tableNames.addAll(sources.getLast().getCommandTableNames());
             }
@@ -109,7 +104,7 @@ final class ResendLookup {
         } catch (CqlException e) {
             e.throwUnlessValidationError();
         }
-        tryNextCandidate();
+        return tryNextCandidate();
     }
 
     /** gocql decodes rows by its own preparation, whose columns this node knows only if it has the same ID. */
@@ -127,18 +122,18 @@ final class ResendLookup {
         }
     }
 
-    private void tryNextCandidate() {
+    private Transition tryNextCandidate() {
         while (candidates.hasNext() && !request.isCancelled()) {
             try {
                 var candidate = new StoredValue.Snapshot<>(schemaVersion, candidates.next());
                 if (submitLookup(candidate)) {
-                    return;
+                    return Move.SUSPEND;
                 }
             } catch (CqlException e) {
                 e.throwUnlessValidationError();
             }
         }
-        request.respondWithError(refusal);
+        return request.getAttempt().setError(refusal);
     }
 
     private boolean submitLookup(StoredValue.Snapshot<Schema> candidate) {
@@ -146,35 +141,26 @@ final class ResendLookup {
         List<PlannedStatement> statements = new ArrayList<>();
         for (StatementSource source : sources) {
             LowPriorityThread.pauseIfDue();
-            statements.add(plans.computeIfAbsent(source, _ -> planStatement(source, candidate)));
+            statements.add(plans.computeIfAbsent(source, _ -> request.planSource(source, candidate)));
         }
-        Plan plan;
-        byte[] @Nullable [] values;
-        if (request.getMessage() instanceof BatchMessage batch) {
-            PlannedBatch planned = PlannedBatch.combine(batch, statements);
-            plan = planned.plan();
-            values = batch.concatenateValues();
-            request.setRequiredGrants(planned.requiredGrants());
-        } else {
-            PlannedStatement planned = statements.getFirst();
-            plan = planned.getPlan();
-            values = BoundValues.bind(planned.getVariables(), (StatementMessage) request.getMessage());
-            request.setRequiredGrants(
-                    Grant.extendForRequestId(planned.getRequiredGrants(), planned.getStatement(), true));
+        PlannedRequest planned = request.getMessage() instanceof BatchMessage batch
+                ? PlannedBatch.combine(batch, statements)
+                : statements.getFirst();
+        if (!(planned.getPlan() instanceof CommandPlan command)) {
+            return false;
         }
         PreparedStatement first = prepared.getFirst();
-        request.startLookup(
-                schemaVersion,
-                values,
+        Attempt attempt = request.getAttempt();
+        attempt.setPlanned(planned);
+        attempt.setPreparedColumns(
                 first == null ? List.of() : first.getPlanned().getResultColumns());
+        attempt.setValues(StatementMessage.NO_VALUES);
+        attempt.bindValues(command);
+        attempt.markRunning();
         return request.findDenial() == null
-                && plan instanceof CommandPlan command
-                && command.lookUpOutcome(request, triedKeys, () -> request.runAtLowPriority(this::tryNextCandidate));
-    }
-
-    private PlannedStatement planStatement(StatementSource source, StoredValue.Snapshot<Schema> candidate) {
-        PlannedStatement planned = new PlannedStatement(source.parsed(), source.keyspace(), candidate);
-        request.addWorkingBytes(planned.getDerivedBytes());
-        return planned;
+                && command.lookUpOutcome(
+                        attempt,
+                        triedKeys,
+                        () -> request.resumeStage(() -> new Offload(JobKind.LONG_TEXT, this::tryNextCandidate)));
     }
 }

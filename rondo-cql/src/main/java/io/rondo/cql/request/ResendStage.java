@@ -14,6 +14,8 @@ import io.rondo.cql.metadata.MetadataGuard;
 import io.rondo.cql.metadata.StampedWrite;
 import io.rondo.cql.plan.CopyProtection;
 import io.rondo.cql.receipt.Receipts;
+import io.rondo.cql.request.Transition.Await;
+import io.rondo.cql.request.Transition.Move;
 import io.rondo.cql.resend.ClientRequest;
 import io.rondo.cql.resend.GuardedWrite;
 import io.rondo.protocol.api.Callback;
@@ -23,7 +25,6 @@ import io.rondo.protocol.ring.FeatureLevel;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -150,21 +151,25 @@ final class ResendStage implements CopyProtection, ClientRequest {
 
     @Override
     public void submit(Command command, Callback<byte[]> callback) {
-        InputSizeCheck.submit(request, command, callback);
+        InputSizeCheck.submit(request.getAttempt(), command, callback);
     }
 
     @Override
     public <T> void continueAfter(CompletableFuture<T> future, Consumer<T> action) {
-        request.continueAfter(
+        request.resumeStage(() -> new Await<>(
                 future.isDone()
                         ? future
                         : future.thenApplyAsync(Function.identity(), session.getResponder()::runAfterResponses),
-                action);
+                value -> {
+                    action.accept(value);
+                    return Move.SUSPEND;
+                }));
     }
 
     @Override
     public void fail(CqlException error) {
-        request.respondWithError(error);
+        request.getAttempt().setError(error);
+        request.runFrom(Stage.RESPOND);
     }
 
     private GuardedWrite getGuardedWrite() {
@@ -202,6 +207,6 @@ final class ResendStage implements CopyProtection, ClientRequest {
     private Executor createDelayedExecutor(long delayMicros) {
         return delayMicros == 0
                 ? environment.executor()
-                : CompletableFuture.delayedExecutor(delayMicros, TimeUnit.MICROSECONDS, environment.executor());
+                : environment.executor().withDelay(delayMicros);
     }
 }

@@ -1,6 +1,7 @@
 package io.rondo.cql.request;
 
 import com.datastax.oss.protocol.internal.Message;
+import com.datastax.oss.protocol.internal.ProtocolConstants.ConsistencyLevel;
 import com.datastax.oss.protocol.internal.ProtocolConstants.ErrorCode;
 import com.datastax.oss.protocol.internal.response.error.AlreadyExists;
 import com.datastax.oss.protocol.internal.response.error.FunctionFailure;
@@ -12,6 +13,7 @@ import com.datastax.oss.protocol.internal.response.result.RowsMetadata;
 import io.rondo.cql.CqlException;
 import io.rondo.cql.OverloadedException;
 import io.rondo.cql.ddl.AlreadyExistsException;
+import io.rondo.cql.plan.Result;
 import io.rondo.cql.resend.RetryException;
 import io.rondo.cql.row.Limits;
 import io.rondo.cql.system.ClusterView;
@@ -23,7 +25,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Converts errors and column descriptions to their native-protocol forms. */
+/** Converts results, errors and column descriptions to their native-protocol forms. */
 final class Responses {
     /** Error messages quote the client's input, and have a 16-bit length on the wire. */
     private static final int MAX_MESSAGE_LENGTH = 4096;
@@ -31,6 +33,34 @@ final class Responses {
     private static final int TYPE_COMPONENT_BYTES = 16;
 
     private Responses() {}
+
+    /** The outcome of the request's last attempt. */
+    static Message createResponse(Request request, Environment environment) {
+        Attempt attempt = request.getAttempt();
+        CqlException error = attempt.findError();
+        if (error != null) {
+            return toError(error, getKnownConsistency(request.getMessage()), environment);
+        }
+        if (!(attempt.getResult() instanceof Result.Rows rows)) {
+            return com.datastax.oss.protocol.internal.response.result.Void.INSTANCE;
+        }
+        PlannedRequest planned = attempt.getPlanned();
+        boolean omitsColumns = request.skipsMetadata()
+                && planned instanceof PlannedStatement statement
+                && statement.hasKnownResultColumns();
+        return new RowsMessage(
+                planned.getMetadataCache().getMetadata(rows.columns()), omitsColumns, rows, attempt.isWrite());
+    }
+
+    /** Drivers cannot decode an error with an unknown consistency level. */
+    private static int getKnownConsistency(Message request) {
+        int consistency = switch (request) {
+            case StatementMessage statement -> statement.consistency;
+            case BatchMessage batch -> batch.consistency;
+            default -> ConsistencyLevel.ONE;
+        };
+        return consistency <= ConsistencyLevel.LOCAL_ONE ? consistency : ConsistencyLevel.QUORUM;
+    }
 
     /** Counts a refusal. The replica counts say that no replica answered, so that no driver's default policy resends after a timeout. */
     static Message toError(CqlException error, int consistency, Environment environment) {

@@ -10,8 +10,6 @@ import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Span;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /**
@@ -19,15 +17,17 @@ import java.util.stream.Stream;
  * range, because its majority carries the schema fence that the revocation has raised.
  */
 record RevocationCheck(Environment environment, AccessControl accessControl) {
-    private static final long METADATA_TIMEOUT_MILLIS = 200;
+    private static final long METADATA_TIMEOUT_MICROS = 200_000;
     private static final int PROBE_COUNT = 16;
 
     /** Fails as {@code Unavailable} if no majority answers. */
     CompletableFuture<Boolean> fetchRevocations() {
         CompletableFuture<Boolean> result = new CompletableFuture<>();
         CompletableFuture<Boolean> refresh = accessControl.refreshRoles().thenApply(_ -> result.complete(true));
-        CompletableFuture<?> probes = refresh.exceptionally(_ -> false)
-                .completeOnTimeout(false, METADATA_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
+        CompletableFuture<?> probes = environment
+                .executor()
+                .withTimeout(refresh.copy(), METADATA_TIMEOUT_MICROS)
+                .exceptionally(_ -> false)
                 .thenCompose(isRefreshed -> CompletableFuture.allOf(Stream.generate(this::readRandomToken)
                         .limit(isRefreshed ? 0 : PROBE_COUNT)
                         .map(probe -> probe.thenRun(() -> result.complete(true)))
@@ -38,7 +38,7 @@ record RevocationCheck(Environment environment, AccessControl accessControl) {
     }
 
     private CompletableFuture<?> readRandomToken() {
-        long token = ThreadLocalRandom.current().nextLong(Ranges.METADATA_TOKEN + 1, Long.MAX_VALUE);
+        long token = environment.random().nextLong(Ranges.METADATA_TOKEN + 1, Long.MAX_VALUE);
         CompletableFuture<ReadResult> read = new CompletableFuture<>();
         environment
                 .database()

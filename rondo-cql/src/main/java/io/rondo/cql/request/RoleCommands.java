@@ -9,10 +9,11 @@ import io.rondo.cql.CqlException;
 import io.rondo.cql.StoredValue;
 import io.rondo.cql.auth.AccessControl;
 import io.rondo.cql.auth.Identity;
+import io.rondo.cql.request.Transition.Await;
+import io.rondo.cql.request.Transition.Respond;
 import io.rondo.cql.syntax.RoleStatement;
 import io.rondo.cql.system.SystemSchema;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RoleCommands {
     /** A fence restarts all writes in flight, and any role can raise one by changing its password. */
-    private static final long UNPRIVILEGED_FENCE_DELAY_MILLIS = 250;
+    private static final long UNPRIVILEGED_FENCE_DELAY_MICROS = 250_000;
 
     private final Environment environment;
     private final AccessControl accessControl;
@@ -36,9 +37,7 @@ public final class RoleCommands {
                 new RevocationCheck(environment, accessControl)::fetchRevocations, environment.executor());
         superuserFence = new SharedCall<>(schemaCommands::raiseFence, environment.executor());
         unprivilegedFence = new SharedCall<>(
-                schemaCommands::raiseFence,
-                CompletableFuture.delayedExecutor(
-                        UNPRIVILEGED_FENCE_DELAY_MILLIS, TimeUnit.MILLISECONDS, environment.executor()));
+                schemaCommands::raiseFence, environment.executor().withDelay(UNPRIVILEGED_FENCE_DELAY_MICROS));
     }
 
     /** Creates or resets a superuser. For operators who are authenticated by other means. */
@@ -47,7 +46,8 @@ public final class RoleCommands {
     }
 
     /** The token is that of SASL PLAIN: an ignored authorization ID, the role and the password, separated by NUL. */
-    void logIn(Request request, Message message) {
+    Transition logIn(Request request) {
+        Message message = request.getMessage();
         if (!(message instanceof AuthResponse response)) {
             throw CqlException.protocol("Expected AUTH_RESPONSE, but got opcode " + message.opcode);
         }
@@ -57,24 +57,24 @@ public final class RoleCommands {
         if (fields.length != 3) {
             throw CqlException.badCredentials("The credentials are not in the form of SASL PLAIN");
         }
-        request.continueAfter(
+        return new Await<>(
                 revocationCheck
                         .joinNextRun()
                         .thenCompose(_ -> accessControl.logIn(fields[1], fields[2], request.getSession()::isClosed)),
                 identity -> {
                     request.getSession().setIdentity(identity);
-                    request.respond(new AuthSuccess(null));
+                    return new Respond(new AuthSuccess(null));
                 });
     }
 
-    void executeStatement(Request request, RoleStatement statement, @Nullable String keyspace) {
+    Transition executeStatement(Request request, RoleStatement statement, @Nullable String keyspace) {
         Identity actor = request.getSession().getIdentity(accessControl);
-        request.markWriteStarted();
+        request.getAttempt().markRunning();
         StoredValue.Guard guard =
                 statement instanceof RoleStatement.ListRoles || statement instanceof RoleStatement.ListPermissions
                         ? StoredValue.Guard.NONE
                         : request.getResendStage().createMetadataGuard(describeWithoutPassword(statement));
-        request.continueAfter(
+        return new Await<>(
                 environment
                         .schema()
                         .refresh()
@@ -84,7 +84,7 @@ public final class RoleCommands {
                                 ? fenceOldRoles(actor.isSuperuser() ? superuserFence : unprivilegedFence)
                                         .thenApply(_ -> result)
                                 : CompletableFuture.completedFuture(result)),
-                request::complete);
+                request.getAttempt()::setResult);
     }
 
     /** Null if {@code statement} has no password. */

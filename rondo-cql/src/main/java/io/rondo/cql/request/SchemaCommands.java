@@ -12,6 +12,8 @@ import io.rondo.cql.ddl.SchemaDiff;
 import io.rondo.cql.ddl.SchemaEditor;
 import io.rondo.cql.plan.Result;
 import io.rondo.cql.priority.Costs;
+import io.rondo.cql.request.Transition.Await;
+import io.rondo.cql.request.Transition.Respond;
 import io.rondo.cql.schema.Constraint;
 import io.rondo.cql.schema.Schema;
 import io.rondo.cql.schema.SchemaScope;
@@ -27,7 +29,7 @@ import io.rondo.cql.system.SystemSchema;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -36,8 +38,8 @@ import org.jspecify.annotations.Nullable;
  * majority of every range, after which no node can read or write with an older definition of a table.
  */
 final class SchemaCommands {
-    private static final long VALIDATION_TIMEOUT_SECONDS = 60;
-    private static final long COVERAGE_POLL_MILLIS = 10;
+    private static final long VALIDATION_TIMEOUT_MICROS = 60_000_000;
+    private static final long COVERAGE_POLL_MICROS = 10_000;
     private static final long COVERAGE_TIMEOUT_MICROS = 8_000_000;
 
     private final Environment environment;
@@ -48,10 +50,10 @@ final class SchemaCommands {
         validator = new ConstraintValidator(environment, this::awaitCoverage);
     }
 
-    void changeSchema(Request request, SchemaStatement statement, @Nullable String keyspace) {
+    Transition changeSchema(Request request, SchemaStatement statement, @Nullable String keyspace) {
         checkUserKeyspace(statement.getTarget(), keyspace);
         startChange(request);
-        request.continueAfter(
+        return new Await<>(
                 testAddedColumns(request, statement, keyspace), _ -> commitChange(request, statement, keyspace));
     }
 
@@ -90,19 +92,19 @@ final class SchemaCommands {
         });
     }
 
-    private void awaitValidation(Request request, PendingConstraints pending, List<String> warnings) {
+    private Transition awaitValidation(Request request, PendingConstraints pending, List<String> warnings) {
         Table table = pending.table();
-        var verdict = validator
-                .validateTable(table, pending.validation())
-                .orTimeout(VALIDATION_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+        var verdict = environment
+                .executor()
+                .withTimeout(validator.validateTable(table, pending.validation()), VALIDATION_TIMEOUT_MICROS)
                 .exceptionally(_ -> {
                     throw CqlException.writeTimeout(
                             "Writes obey the constraint, and the validation of the rows of table " + table
                                     + " continues. DESCRIBE TABLE shows its result.");
                 });
-        request.continueAfter(verdict, violation -> {
+        return new Await<>(verdict, violation -> {
             Schema schema = environment.schema().getSnapshot().value();
-            awaitFence(request, schema, () -> {
+            return awaitFence(schema, () -> {
                 if (!pending.areValidatedIn(schema)) {
                     throw violation
                             .map(found -> createViolationError(request, found))
@@ -111,7 +113,7 @@ final class SchemaCommands {
                                             "The constraint was not added to table " + table
                                                     + ", because another statement replaced it or another node found a row that violates it"));
                 }
-                request.respond(
+                return new Respond(
                         new SchemaChange(
                                 SchemaChangeType.UPDATED,
                                 SchemaChangeTarget.TABLE,
@@ -136,7 +138,7 @@ final class SchemaCommands {
                         violation.constraint()));
     }
 
-    private void commitChange(Request request, SchemaStatement statement, @Nullable String keyspace) {
+    private Transition commitChange(Request request, SchemaStatement statement, @Nullable String keyspace) {
         List<String> warnings = new ArrayList<>();
         AccessControl accessControl = environment.accessControl();
         StoredValue.Guard guard = request.createMetadataGuard();
@@ -150,20 +152,16 @@ final class SchemaCommands {
             warnings.addAll(editor.getWarnings());
             return changed.withKeyChangeAfter(current, environment.clock().getLatestMicros() / 1000);
         });
-        request.continueAfter(update, change -> {
+        return new Await<>(update, change -> {
             PendingConstraints pending = PendingConstraints.find(change.after(), statement, keyspace);
             if (pending != null) {
-                awaitValidation(request, pending, warnings);
-                return;
+                return awaitValidation(request, pending, warnings);
             }
             List<SchemaChangeEvent> events = SchemaDiff.compute(change.before(), change.after());
             if (events.isEmpty()) {
-                awaitFence(
-                        request,
+                return awaitFence(
                         change.after(),
-                        () -> request.respond(
-                                com.datastax.oss.protocol.internal.response.result.Void.INSTANCE, warnings));
-                return;
+                        () -> new Respond(com.datastax.oss.protocol.internal.response.result.Void.INSTANCE, warnings));
             }
             // ALTER TYPE also changes the types that contain its target, and drivers refresh only the named one.
             SchemaChangeEvent event = events.stream()
@@ -173,15 +171,15 @@ final class SchemaCommands {
 
             SchemaChange response =
                     new SchemaChange(event.changeType, event.target, event.keyspace, event.object, null);
-            awaitFence(request, change.after(), () -> request.respond(response, warnings));
+            return awaitFence(change.after(), () -> new Respond(response, warnings));
         });
     }
 
-    void truncate(Request request, Statement.Truncate statement, @Nullable String keyspace) {
+    Transition truncate(Request request, Statement.Truncate statement, @Nullable String keyspace) {
         checkUserKeyspace(statement.table(), keyspace);
         startChange(request);
         Truncation truncation = new Truncation(request.createMetadataGuard());
-        request.continueAfter(
+        return new Await<>(
                 updateSchema(truncation, current -> {
                     Schema truncated = createEditor(request, current, keyspace).truncateTable(statement.table());
                     int tableId = new SchemaScope(current, keyspace)
@@ -189,7 +187,7 @@ final class SchemaCommands {
                             .id();
                     return truncation.selectTable(tableId) ? truncated : current;
                 }),
-                change -> awaitFence(request, change.after(), () -> request.complete(Result.EMPTY)));
+                change -> awaitFence(change.after(), () -> request.getAttempt().setResult(Result.EMPTY)));
     }
 
     /** Makes every statement that was planned earlier stale. The result tells whether every majority has confirmed that. */
@@ -237,8 +235,9 @@ final class SchemaCommands {
     }
 
     private void startChange(Request request) {
-        request.markWriteStarted();
-        request.expectCost(Costs.estimateSchemaChange(environment.schema().getByteCount()));
+        request.getAttempt().markRunning();
+        request.getCostMeter()
+                .expectCost(Costs.estimateSchemaChange(environment.schema().getByteCount()));
     }
 
     private Schema applyUpgrade(Schema schema) {
@@ -247,8 +246,8 @@ final class SchemaCommands {
     }
 
     /** Also waits for the fence of an earlier statement, because this one may reuse the name that it dropped. */
-    private void awaitFence(Request request, Schema schema, Runnable onSuccess) {
-        request.continueAfter(awaitCoverage(schema.fenceVersion()), isCovered -> {
+    private Transition awaitFence(Schema schema, Supplier<Transition> continuation) {
+        return new Await<>(awaitCoverage(schema.fenceVersion()), isCovered -> {
             if (!isCovered) {
                 // Not TruncateError: drivers resend after it, and a second TRUNCATE would erase later writes.
                 throw CqlException.writeTimeout(
@@ -256,7 +255,7 @@ final class SchemaCommands {
                                 + schema.fenceVersion()
                                 + ". Until it does, its nodes may read and write a table's previous definition.");
             }
-            onSuccess.run();
+            return continuation.get();
         });
     }
 
@@ -273,8 +272,7 @@ final class SchemaCommands {
                         : CompletableFuture.completedFuture(version)
                                 .thenComposeAsync(
                                         _ -> pollCoverage(version, deadlineMicros),
-                                        CompletableFuture.delayedExecutor(
-                                                COVERAGE_POLL_MILLIS, TimeUnit.MILLISECONDS, environment.executor())));
+                                        environment.executor().withDelay(COVERAGE_POLL_MICROS)));
     }
 
     private SchemaEditor createEditor(Request request, Schema schema, @Nullable String keyspace) {

@@ -17,7 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /** The state of one client connection that statements depend on. Thread-safe. */
@@ -48,7 +47,7 @@ public final class Session {
     static final long PREPARATION_TIMEOUT_MICROS = 2_000_000;
 
     private final Responder responder;
-    private final long connectionId = ThreadLocalRandom.current().nextLong();
+    private final long connectionId;
     private final Map<PreparedStatement.Key, Preparation> preparations = new ConcurrentHashMap<>();
     private final Set<PreparedStatement.Key> executedStatements = new HashSet<>();
     private final Map<PreparedStatement.Key, byte[]> unknownIds = new ConcurrentHashMap<>();
@@ -66,7 +65,8 @@ public final class Session {
     private int awaitedPreparationCount;
     private long preparationRequestMicros;
 
-    public Session(Responder responder) {
+    Session(Responder responder, long connectionId) {
+        this.connectionId = connectionId;
         this.responder = responder;
     }
 

@@ -58,8 +58,8 @@ final class ScanReader implements Callback<List<ReadResult>> {
             return;
         }
         Runnable firstFetch = isFirstPage ? this::fetch : this::reserveAndFetch;
-        if (execution.predictExpensive(source.getNextToken(), 0)) {
-            execution.runAtLowPriority(firstFetch);
+        if (execution.getCostMeter().predictExpensive(source.getNextToken(), 0)) {
+            execution.getCostMeter().runAtLowPriority(firstFetch);
         } else {
             firstFetch.run();
         }
@@ -72,7 +72,7 @@ final class ScanReader implements Callback<List<ReadResult>> {
                 .mapToLong(Costs::estimateScan)
                 .sum();
         rangeCostNanos = Costs.estimateLookups(1) + costNanos / results.size();
-        boolean isExpensive = execution.addCost(costNanos);
+        boolean isExpensive = execution.getCostMeter().addCost(costNanos);
         if (!hasReservation) {
             for (ReadResult result : results) {
                 unreservedBytes += ParallelReads.countBytes(result);
@@ -83,7 +83,7 @@ final class ScanReader implements Callback<List<ReadResult>> {
             }
         }
         if (isExpensive) {
-            execution.runAtLowPriority(() -> consumeResults(results));
+            execution.getCostMeter().runAtLowPriority(() -> consumeResults(results));
         } else {
             consumeResults(results);
         }
@@ -139,7 +139,7 @@ final class ScanReader implements Callback<List<ReadResult>> {
 
     /** Shrinks the partition until one read covers it, because passes over a token that is being written never end. */
     private void pruneDroppedCells(Page page) {
-        Schema schema = execution.getSchema();
+        Schema schema = execution.getCluster().getSchema();
         List<PruneCommand> commands =
                 DroppedCells.createCommands(schema, page.rows()).toList();
         if (commands.isEmpty()) {
@@ -148,6 +148,7 @@ final class ScanReader implements Callback<List<ReadResult>> {
         }
         Database database = execution.getDatabase();
         var _ = execution
+                .getCluster()
                 .checkSchemaCoverage(schema.fenceVersion())
                 .exceptionally(_ -> false)
                 .thenAccept(isCovered -> submitReclamation(database, isCovered ? commands : List.of()));
@@ -159,14 +160,16 @@ final class ScanReader implements Callback<List<ReadResult>> {
 
     private void reserveAndFetch() {
         hasReservation = true;
-        execution.reserveReadBytes((long) ScanSource.FETCH_BYTES + builder.getMaxResultBytes(), this::fetch);
+        execution
+                .getMemoryMeter()
+                .reserveReadBytes((long) ScanSource.FETCH_BYTES + builder.getMaxResultBytes(), this::fetch);
     }
 
     private void fetch() {
         if (LowPriorityThread.isThrottled()) {
             source.limitReadCount(THROTTLED_FETCH_NANOS / rangeCostNanos);
         }
-        execution.expectCost(Costs.estimateLookups(source.getReadCount()));
+        execution.getCostMeter().expectCost(Costs.estimateLookups(source.getReadCount()));
         source.fetch(
                 execution.getDatabase(),
                 builder.getRowDemand(),
@@ -177,7 +180,7 @@ final class ScanReader implements Callback<List<ReadResult>> {
     private void fetchMore() {
         long nowMicros = execution.getClock().getMonotonicMicros();
         deadlineMicros = Math.min(deadlineMicros, nowMicros + TIMEOUT_MICROS);
-        if (nowMicros > deadlineMicros || execution.isCancelled()) {
+        if (nowMicros > deadlineMicros || execution.getCaller().isCancelled()) {
             onFailure(Failure.TIMEOUT);
         } else if (pendingFetchCount.getAndIncrement() == 0) {
             do {

@@ -69,7 +69,7 @@ final class ScanSource {
     ScanSource(Query query, TokenRange tokens, Execution execution, @Nullable PagingState state) {
         this.ranges = execution.getRanges();
         this.clock = execution.getClock();
-        this.rowBytes = new PeakBytes(execution::addWorkingBytes);
+        this.rowBytes = new PeakBytes(execution.getMemoryMeter()::addWorkingBytes);
         this.tableId = query.layout().table().id();
         this.readsStaticRows = query.readsStaticRow();
         this.lastToken = tokens.last();

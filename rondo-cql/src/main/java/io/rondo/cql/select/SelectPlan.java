@@ -34,11 +34,12 @@ public final class SelectPlan implements Plan {
     @Override
     public void execute(Execution execution) {
         Bindings bindings = new Bindings(execution, 0);
-        byte[] encodedState = execution.getPagingState();
+        byte[] encodedState = execution.getCaller().getPagingState();
         PagingState state = encodedState == null
                 ? null
                 : PagingState.decode(encodedState, query.layout().table().id());
-        BoundQuery bound = BoundQuery.bind(query, bindings, execution.getPageSize(), state);
+        BoundQuery bound =
+                BoundQuery.bind(query, bindings, execution.getCaller().getPageSize(), state);
         if (query.where().namesPartitions()) {
             new SnapshotReader(execution, bound, PartitionSpans.bindSpans(query, bindings, state)).start();
         } else {

@@ -95,15 +95,15 @@ final class SnapshotReader implements Callback<ReadResult> {
     SnapshotReader(Execution execution, BoundQuery query, List<Span> spans) {
         this.execution = execution;
         this.query = query;
-        this.rowBytes = new PeakBytes(execution::addWorkingBytes);
+        this.rowBytes = new PeakBytes(execution.getMemoryMeter()::addWorkingBytes);
         this.spans = spans;
     }
 
     void start() {
         if (spans.isEmpty()) {
             onSuccess(new ReadResult(List.of(), 0, 0));
-        } else if (execution.predictExpensive(spans.getFirst().getFirstToken(), estimateKnownCost())) {
-            execution.runAtLowPriority(() -> fetch(List.of()));
+        } else if (execution.getCostMeter().predictExpensive(spans.getFirst().getFirstToken(), estimateKnownCost())) {
+            execution.getCostMeter().runAtLowPriority(() -> fetch(List.of()));
         } else {
             fetch(List.of());
         }
@@ -111,18 +111,22 @@ final class SnapshotReader implements Callback<ReadResult> {
 
     @Override
     public void onSuccess(ReadResult result) {
-        if (!execution.addCost(Costs.estimateFetch(result.pages()) / (fetchCount > 1 ? LARGE_FETCH_COST_DIVISOR : 1))) {
+        if (!execution
+                .getCostMeter()
+                .addCost(Costs.estimateFetch(result.pages()) / (fetchCount > 1 ? LARGE_FETCH_COST_DIVISOR : 1))) {
             consumeResult(result);
             return;
         }
         long byteCount =
                 result.pages().stream().mapToLong(page -> page.byteCount()).sum();
         // The rows wait for their turn, so those of a small fetch need a reservation too.
-        if (hasReservation || byteCount <= MIN_SPAN_BYTES || execution.tryReserveReadBytes(byteCount)) {
+        if (hasReservation
+                || byteCount <= MIN_SPAN_BYTES
+                || execution.getMemoryMeter().tryReserveReadBytes(byteCount)) {
             enqueueResult(result, byteCount);
         } else {
             hasReservation = true;
-            execution.reserveReadBytes(byteCount, this::readSpans);
+            execution.getMemoryMeter().reserveReadBytes(byteCount, this::readSpans);
         }
     }
 
@@ -134,11 +138,11 @@ final class SnapshotReader implements Callback<ReadResult> {
             execution.fail(e);
             return;
         }
-        execution.runAtLowPriority(() -> consumeResult(result));
+        execution.getCostMeter().runAtLowPriority(() -> consumeResult(result));
     }
 
     private void consumeResult(ReadResult result) {
-        if (execution.isCancelled()) {
+        if (execution.getCaller().isCancelled()) {
             onFailure(Failure.TIMEOUT);
             return;
         }
@@ -256,8 +260,10 @@ final class SnapshotReader implements Callback<ReadResult> {
             return;
         }
         hasReservation = true;
-        execution.reserveReadBytes(
-                Math.max(estimateFetchBytes(), hasLargeRows ? maxFetchBytes : 0), this::checkSizeAndRead);
+        execution
+                .getMemoryMeter()
+                .reserveReadBytes(
+                        Math.max(estimateFetchBytes(), hasLargeRows ? maxFetchBytes : 0), this::checkSizeAndRead);
     }
 
     private long estimateFetchBytes() {
@@ -314,7 +320,9 @@ final class SnapshotReader implements Callback<ReadResult> {
     private void readPrefix(SpanPrefix prefix) {
         truncateFetch(prefix.getSpanCount());
         if (hasReservation) {
-            execution.reserveReadBytes(Math.max(prefix.getByteCount(), estimateFetchBytes()), this::readSpans);
+            execution
+                    .getMemoryMeter()
+                    .reserveReadBytes(Math.max(prefix.getByteCount(), estimateFetchBytes()), this::readSpans);
         } else {
             readSpans();
         }
@@ -340,7 +348,7 @@ final class SnapshotReader implements Callback<ReadResult> {
     }
 
     private void readSpans() {
-        execution.expectCost(estimateKnownCost());
+        execution.getCostMeter().expectCost(estimateKnownCost());
         if (fetchedSpans.size() == 1) {
             execution.getDatabase().read(fetchedSpans, this);
         } else if (ConsistentReads.isSingleToken(fetchedSpans)) {
@@ -400,7 +408,7 @@ final class SnapshotReader implements Callback<ReadResult> {
         return !builder.canEndPage()
                 && Partition.ofKey(spans.getFirst().start())
                         .contains(spans.getLast().start())
-                && execution.getFeatureLevel().supportsRelease07()
+                && execution.getCluster().getFeatureLevel().supportsRelease07()
                 && execution.getDatabase().supportsSnapshots();
     }
 

@@ -46,18 +46,22 @@ final class SnapshotStream implements Callback<ReadResult> {
 
     void start() {
         Span interval = Partition.ofKey(spans.getFirst().start()).getSpan(Slice.WHOLE_PARTITION);
-        execution.reserveReadBytes(
-                (long) CHUNK_BYTES + builder.getMaxResultBytes(),
-                () -> execution.getDatabase().read(SnapshotQuery.encodeOpen(interval), Callbacks.then(this, result -> {
-                    openResult = result;
-                    readChunk();
-                })));
+        execution
+                .getMemoryMeter()
+                .reserveReadBytes(
+                        (long) CHUNK_BYTES + builder.getMaxResultBytes(),
+                        () -> execution
+                                .getDatabase()
+                                .read(SnapshotQuery.encodeOpen(interval), Callbacks.then(this, result -> {
+                                    openResult = result;
+                                    readChunk();
+                                })));
     }
 
     @Override
     public void onSuccess(ReadResult chunk) {
-        execution.addCost(Costs.estimateFetch(chunk.pages()) / SnapshotReader.LARGE_FETCH_COST_DIVISOR);
-        execution.runAtLowPriority(() -> consumeChunk(chunk.pages()));
+        execution.getCostMeter().addCost(Costs.estimateFetch(chunk.pages()) / SnapshotReader.LARGE_FETCH_COST_DIVISOR);
+        execution.getCostMeter().runAtLowPriority(() -> consumeChunk(chunk.pages()));
     }
 
     @Override
@@ -67,12 +71,12 @@ final class SnapshotStream implements Callback<ReadResult> {
     }
 
     private void readChunk() {
-        if (execution.isCancelled() || execution.getClock().getMonotonicMicros() > deadlineMicros) {
+        if (execution.getCaller().isCancelled() || execution.getClock().getMonotonicMicros() > deadlineMicros) {
             onFailure(Failure.TIMEOUT);
             return;
         }
         byte[] handle = SnapshotQuery.decodeHandle(requireNonNull(openResult));
-        execution.expectCost(Costs.estimateLookups(1));
+        execution.getCostMeter().expectCost(Costs.estimateLookups(1));
         execution.getDatabase().read(SnapshotQuery.encodeRead(handle, List.copyOf(spans), CHUNK_BYTES), this);
     }
 

@@ -120,7 +120,7 @@ public final class StatusPlan implements Plan {
                 guard -> new StatusCommand(
                         id.token(),
                         guard,
-                        execution.getFeatureLevel().supportsRelease07(),
+                        execution.getCluster().getFeatureLevel().supportsRelease07(),
                         execution.getSchemaVersion()),
                 callback);
     }

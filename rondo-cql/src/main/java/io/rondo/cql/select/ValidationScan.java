@@ -55,7 +55,7 @@ public final class ValidationScan {
     /** Completes {@code execution} with a page whose paging state continues the scan. */
     public void scanPage(Execution execution) {
         Bindings bindings = new Bindings(execution, 0);
-        byte[] encodedState = execution.getPagingState();
+        byte[] encodedState = execution.getCaller().getPagingState();
         PagingState state = encodedState == null
                 ? null
                 : PagingState.decode(encodedState, query.layout().table().id());
@@ -67,7 +67,7 @@ public final class ValidationScan {
                 this::testRow,
                 Integer.MAX_VALUE,
                 Integer.MAX_VALUE,
-                execution.getPageSize(),
+                execution.getCaller().getPageSize(),
                 position);
         ScanSource source = new ScanSource(query, query.where().bindTokenRange(bindings), execution, position);
         new ScanReader(execution, source, ResultBuilder.take(bound)).start(false);

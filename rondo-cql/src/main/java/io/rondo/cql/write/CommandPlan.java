@@ -50,19 +50,19 @@ public abstract sealed class CommandPlan implements Plan permits WritePlan, Tran
 
     @Override
     public final void execute(Execution execution) {
-        String newFeature = execution.getFeatureLevel().supportsRelease07()
+        String newFeature = execution.getCluster().getFeatureLevel().supportsRelease07()
                 ? null
                 : getSource().newFeature();
         if (newFeature != null) {
-            Features.checkAvailable(execution.getFeatureLevel(), newFeature);
+            Features.checkAvailable(execution.getCluster().getFeatureLevel(), newFeature);
         }
         VolatileValues volatileValues = new VolatileValues(List.of());
         BoundWrite bound = bindOrReport(execution, volatileValues);
-        if (execution.getRequestMode() == RequestMode.IDENTIFY) {
+        if (execution.getCaller().getRequestMode() == RequestMode.IDENTIFY) {
             throw createIdentification(bound.tokens(), getSubmitter().bindRequestId(execution));
         }
         if (bound.tokens().length == 0) {
-            execution.checkStatusToken(bound.tokens());
+            execution.getCaller().checkStatusToken(bound.tokens());
             execution.complete(bound.formatter().apply(new CommandResult(Status.APPLIED, 0, List.of(), null, null)));
             return;
         }
@@ -83,8 +83,9 @@ public abstract sealed class CommandPlan implements Plan permits WritePlan, Tran
 
         if (requestId != null
                 && FormerKeyLookup.mayPrecedeKeyChange(requestId, execution)
-                && !getFormerPlans(execution.getSchema()).isEmpty()) {
-            new FormerKeyLookup(execution, submission).start(getFormerPlans(execution.getSchema()), bound.tokens());
+                && !getFormerPlans(execution.getCluster().getSchema()).isEmpty()) {
+            new FormerKeyLookup(execution, submission)
+                    .start(getFormerPlans(execution.getCluster().getSchema()), bound.tokens());
         } else {
             submission.run();
         }
@@ -185,7 +186,7 @@ public abstract sealed class CommandPlan implements Plan permits WritePlan, Tran
         Result answer = plan.bind(execution, ProgramBuilder.take(execution), volatileValues)
                 .formatter()
                 .apply(result);
-        List<ColumnSpec> preparedColumns = execution.getPreparedColumns();
+        List<ColumnSpec> preparedColumns = execution.getCaller().getPreparedColumns();
         return answer instanceof Result.Rows rows && !preparedColumns.isEmpty()
                 ? rows.projectColumns(preparedColumns, plan.findPrimaryKeyNames(), findPrimaryKeyNames())
                 : answer;

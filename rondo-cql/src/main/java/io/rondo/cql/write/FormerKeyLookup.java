@@ -31,7 +31,7 @@ final class FormerKeyLookup {
 
     /** An ID is refused if it is further than its retention in the future.  */
     static boolean mayPrecedeKeyChange(RequestId id, Execution execution) {
-        long changeMillis = execution.getSchema().keyHistory().changeMillis();
+        long changeMillis = execution.getCluster().getSchema().keyHistory().changeMillis();
         return changeMillis == 0 || id.getMillis() <= changeMillis + RequestId.RETENTION_MILLIS;
     }
 
@@ -90,7 +90,7 @@ final class FormerKeyLookup {
 
     private void onAbsent() {
         if (!remainingPlans.isEmpty()) {
-            execution.runAtLowPriority(this::lookUpNext);
+            execution.getCostMeter().runAtLowPriority(this::lookUpNext);
             return;
         }
         try {

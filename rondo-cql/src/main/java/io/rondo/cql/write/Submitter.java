@@ -84,7 +84,7 @@ final class Submitter {
             WriteProgram program,
             boolean hasVolatileValue,
             Function<CommandResult, Result> formatter) {
-        execution.checkStatusToken(tokens);
+        execution.getCaller().checkStatusToken(tokens);
         if (requestId == null && hasArithmetic) {
             throw invalid(
                     "Arithmetic on a column requires USING REQUEST_ID, because a driver may send the request twice");
@@ -101,9 +101,11 @@ final class Submitter {
         long knownNanos = Costs.estimateWrite(tokens.length, program.countRows(), countBytes(execution.getValues()));
         ResultCallback callback = new ResultCallback(execution, CqlException::ofWriteFailure, formatter);
         callback.setResultContext(program.resultContext());
-        if (execution.predictExpensive(tokens[0], knownNanos)) {
-            execution.runAtLowPriority(
-                    () -> submitCommand(execution, tokens, program, hasVolatileValue, requestId, knownNanos, callback));
+        if (execution.getCostMeter().predictExpensive(tokens[0], knownNanos)) {
+            execution
+                    .getCostMeter()
+                    .runAtLowPriority(() -> submitCommand(
+                            execution, tokens, program, hasVolatileValue, requestId, knownNanos, callback));
         } else {
             submitCommand(execution, tokens, program, hasVolatileValue, requestId, knownNanos, callback);
         }
@@ -158,11 +160,12 @@ final class Submitter {
             @Nullable RequestId requestId,
             long knownNanos,
             ResultCallback callback) {
-        execution.expectCost(knownNanos);
+        execution.getCostMeter().expectCost(knownNanos);
         // Each copy of a request generates another ID, which therefore protects nothing.
         boolean isIdGenerated = findIdSource(execution) == IdSource.GENERATED;
-        boolean needsProtection = isIdGenerated || (requestId == null && (canOverwrite || execution.resendsAnyWrite()));
-        CopyProtection protection = needsProtection ? execution.findCopyProtection() : null;
+        boolean needsProtection = isIdGenerated
+                || (requestId == null && (canOverwrite || execution.getCaller().resendsAnyWrite()));
+        CopyProtection protection = needsProtection ? execution.getCaller().findCopyProtection() : null;
         if (protection != null) {
             protection.submitWrite(
                     new ProgramProperties(createCommand(execution, tokens, null, program, callback)),
@@ -184,7 +187,7 @@ final class Submitter {
     }
 
     private boolean usesAutomaticId(Execution execution) {
-        return execution.getRequestMode() != RequestMode.EXPLICIT
+        return execution.getCaller().getRequestMode() != RequestMode.EXPLICIT
                 && !statements.isEmpty()
                 && (requestIds.isEmpty() || findClauseSource(execution) == IdSource.GENERATED);
     }
@@ -221,9 +224,11 @@ final class Submitter {
     @Nullable
     RequestId bindRequestId(Execution execution) {
         if (usesAutomaticId(execution)) {
-            return RequestId.parse(execution.getRequestId());
+            return RequestId.parse(execution.getCaller().getRequestId());
         }
-        byte[] uuid = execution.getRequestMode() == RequestMode.EXPLICIT ? execution.getRequestId() : null;
+        byte[] uuid = execution.getCaller().getRequestMode() == RequestMode.EXPLICIT
+                ? execution.getCaller().getRequestId()
+                : null;
         for (OffsetTerm source : requestIds) {
             byte[] value = source.term().evaluateNonNull(new Bindings(execution, source.markerOffset()), "REQUEST_ID");
             if (uuid != null && !Arrays.equals(uuid, value)) {

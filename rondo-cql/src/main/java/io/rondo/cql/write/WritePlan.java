@@ -156,7 +156,7 @@ public final class WritePlan extends CommandPlan {
                 throw invalid(
                         "Counter updates need a batch with USING REQUEST_ID, or a COUNTER or UNLOGGED batch of their own");
             }
-            Features.checkAvailable(execution.getFeatureLevel(), "A counter table in an ordinary batch");
+            Features.checkAvailable(execution.getCluster().getFeatureLevel(), "A counter table in an ordinary batch");
         }
         ConditionalResults results = conditionalResults;
         for (int index = 0; index < entries.size(); index++) {

@@ -2,16 +2,26 @@ package io.rondo.cql.testing;
 
 import io.rondo.cql.CqlException;
 import io.rondo.cql.horizon.InheritedHorizon;
+import io.rondo.cql.plan.Caller;
+import io.rondo.cql.plan.ClusterMetadata;
 import io.rondo.cql.plan.CopyProtection;
+import io.rondo.cql.plan.CostMeter;
 import io.rondo.cql.plan.Execution;
+import io.rondo.cql.plan.MemoryMeter;
+import io.rondo.cql.plan.NoLimits;
+import io.rondo.cql.plan.RequestMode;
+import io.rondo.cql.plan.Requester;
 import io.rondo.cql.plan.Result;
 import io.rondo.cql.schema.Schema;
+import io.rondo.cql.type.ColumnSpec;
+import io.rondo.protocol.api.Command;
 import io.rondo.protocol.api.Database;
 import io.rondo.protocol.host.Clock;
 import io.rondo.protocol.ring.FeatureLevel;
 import io.rondo.protocol.ring.Ranges;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** An execution that collects its results and errors in {@code answers}. */
 public record TestExecution(
@@ -28,7 +38,7 @@ public record TestExecution(
         boolean isSchemaCovered,
         TestDriver driver,
         List<Object> answers)
-        implements Execution {
+        implements Execution, Caller, ClusterMetadata {
     @Override
     public void complete(Result result) {
         answers.add(result instanceof Result.Rows page ? page.copy() : result);
@@ -47,5 +57,58 @@ public record TestExecution(
     @Override
     public CopyProtection findCopyProtection() {
         return driver == null ? null : driver.createProtection(this);
+    }
+
+    @Override
+    public long getSchemaVersion() {
+        return Command.ANY_SCHEMA_VERSION;
+    }
+
+    @Override
+    public Caller getCaller() {
+        return this;
+    }
+
+    @Override
+    public ClusterMetadata getCluster() {
+        return this;
+    }
+
+    @Override
+    public CostMeter getCostMeter() {
+        return NoLimits.INSTANCE;
+    }
+
+    @Override
+    public MemoryMeter getMemoryMeter() {
+        return NoLimits.INSTANCE;
+    }
+
+    @Override
+    public List<ColumnSpec> getPreparedColumns() {
+        return List.of();
+    }
+
+    @Override
+    public @Nullable Requester findRequester() {
+        return null;
+    }
+
+    @Override
+    public void checkStatusToken(long[] tokens) {}
+
+    @Override
+    public boolean isCancelled() {
+        return false;
+    }
+
+    @Override
+    public RequestMode getRequestMode() {
+        return RequestMode.EXPLICIT;
+    }
+
+    @Override
+    public boolean resendsAnyWrite() {
+        return false;
     }
 }

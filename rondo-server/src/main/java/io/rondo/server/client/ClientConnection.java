@@ -16,12 +16,13 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.util.concurrent.ScheduledFuture;
 import io.rondo.cql.CqlException;
 import io.rondo.cql.driver.DriverTrait;
+import io.rondo.cql.request.Deadline;
 import io.rondo.cql.request.RequestFrame;
 import io.rondo.cql.request.RequestProcessor;
 import io.rondo.cql.request.RowsMessage;
 import io.rondo.cql.request.Session;
 import io.rondo.protocol.api.Failure;
-import io.rondo.server.loop.EventLoop;
+import io.rondo.server.loop.Loop;
 import io.rondo.server.loop.Sockets;
 import io.rondo.server.security.UnauthenticatedConnections;
 import java.io.IOException;
@@ -61,6 +62,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
         private final int streamId;
         private final byte[] bytes;
         private final Session.Snapshot arrival = session.getSnapshot();
+        private final long arrivalMicros = readMicros;
 
         WaitingFrame(int streamId, byte[] bytes) {
             this.streamId = streamId;
@@ -72,7 +74,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
             pendingRequests.remove(streamId);
             try {
                 if (channel.isActive()) {
-                    processFrame(streamId, Unpooled.wrappedBuffer(bytes), arrival);
+                    processFrame(streamId, Unpooled.wrappedBuffer(bytes), arrival, arrivalMicros);
                 }
             } catch (RuntimeException e) {
                 // This closes the connection. In a task of the loop, the exception would stop the node.
@@ -87,12 +89,12 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
     }
 
     private final Channel channel;
-    private final EventLoop loop = EventLoop.getCurrent();
+    private final Loop loop;
     private final RequestProcessor processor;
     private final ClientLimits limits;
     private final ClientAdmission admission;
     private final RequestIntake intake;
-    private final Session session = new Session(this);
+    private final Session session;
     private final Handshake handshake;
     private final JavaDriverEventFilter javaDriverEventFilter = new JavaDriverEventFilter();
     private final JavaDriverPrepareFilter javaDriverPrepareFilter = new JavaDriverPrepareFilter();
@@ -102,6 +104,11 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
     private final Runnable flushTask = this::flush;
     private final ScheduledFuture<?> handshakeTimer;
     private final AnnouncementDelay announcementDelay;
+    private final long requestTimeoutMicros;
+
+    /** The time at which the frames that are being read have arrived. Their deadlines count from it. */
+    private long readMicros;
+
     private @Nullable ByteBuf output;
     private volatile @Nullable ConnectionDrain drain;
     private int outputCapacity = MIN_OUTPUT_CAPACITY;
@@ -111,6 +118,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
 
     ClientConnection(
             Channel channel,
+            Loop loop,
             RequestProcessor processor,
             ClientLimits limits,
             ClientAdmission admission,
@@ -120,7 +128,10 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
             ResponseBacklog responseBacklog,
             AnnouncementDelay announcementDelay) {
         this.channel = channel;
+        this.loop = loop;
         this.processor = processor;
+        session = processor.openSession(this);
+        requestTimeoutMicros = TimeUnit.MICROSECONDS.convert(limits.requestTimeout());
         this.limits = limits;
         this.admission = admission;
         this.intake = intake;
@@ -170,14 +181,17 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
         if (intake.tryStart()
                 || pendingRequests.getCount() < MAX_EXEMPT_REQUEST_COUNT
                 || bytes.readableBytes() > PendingRequests.MAX_UNCOUNTED_FRAME_BYTES) {
-            processFrame(streamId, bytes, session.getSnapshot());
+            processFrame(streamId, bytes, session.getSnapshot(), readMicros);
         } else {
             pendingRequests.add(streamId, bytes.readableBytes());
-            intake.addRequest(new WaitingFrame(streamId, ByteBufUtil.getBytes(bytes)), bytes.readableBytes());
+            intake.addRequest(
+                    new WaitingFrame(streamId, ByteBufUtil.getBytes(bytes)),
+                    bytes.readableBytes(),
+                    readMicros + requestTimeoutMicros);
         }
     }
 
-    private void processFrame(int streamId, ByteBuf bytes, Session.Snapshot arrival) {
+    private void processFrame(int streamId, ByteBuf bytes, Session.Snapshot arrival, long arrivalMicros) {
         try {
             RequestFrame frame = Frames.decode(bytes, handshake.usesCompression(), getMaxBodyLength());
             if (frame.message() instanceof Prepare
@@ -191,7 +205,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
             if (response == null) {
                 pendingRequests.add(streamId, frame.byteCount());
                 if (drain == null) {
-                    processor.process(session, arrival, frame);
+                    processor.process(session, arrival, new Deadline(arrivalMicros, requestTimeoutMicros), frame);
                 } else {
                     drain.refuseRequest(frame);
                 }
@@ -219,7 +233,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
 
     @Override
     public void respond(int streamId, Message response, List<String> warnings) {
-        if (EventLoop.findCurrent() != loop) {
+        if (!loop.isCurrent()) {
             respondFromOtherThread(streamId, response, warnings);
             return;
         }
@@ -255,7 +269,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
 
     @Override
     public void runAfterFlush(Runnable task) {
-        if (EventLoop.findCurrent() == loop) {
+        if (loop.isCurrent()) {
             loop.runAtClientFlush(task);
         } else {
             loop.execute(() -> loop.runAtClientFlush(task));
@@ -362,6 +376,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
     }
 
     private void readFrames() {
+        readMicros = processor.getClock().getMonotonicMicros();
         boolean mayHaveFrame = true;
         while (mayHaveFrame && canTakeRequest()) {
             mayHaveFrame = reader.readFrame(getMaxBodyLength());

@@ -1,9 +1,12 @@
 package io.rondo.server.client;
 
+import static java.util.Objects.requireNonNull;
+
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
 import io.rondo.cql.request.RequestProcessor;
-import io.rondo.server.loop.EventLoop;
+import io.rondo.server.loop.Loop;
+import io.rondo.server.loop.LoopRuntime;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
@@ -12,9 +15,10 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.function.DoubleSupplier;
 
-/** Serves the native protocol on channels that run on an {@link io.rondo.server.loop.EventLoop}. One serves a node. */
+/** Serves the native protocol on channels that run on a {@link Loop}. One serves a node. */
 public final class ClientInitializer extends ChannelInitializer<Channel> {
 
+    private final LoopRuntime runtime;
     private final RequestProcessor processor;
     private final ClientLimits limits;
     private final ClientAdmission admission = new ClientAdmission();
@@ -24,12 +28,14 @@ public final class ClientInitializer extends ChannelInitializer<Channel> {
     private final ResponseBacklog responseBacklog;
     private final Set<ClientConnection> connections = ConcurrentHashMap.newKeySet();
     private final CompletableFuture<Boolean> drained = new CompletableFuture<>();
-    private final Map<EventLoop, RequestIntake> intakes = new HashMap<>();
+    private final Map<Loop, RequestIntake> intakes = new HashMap<>();
     private boolean isDraining;
     private boolean allowsConnections = true;
 
     /** @param joinProgress the finished share of a join in progress, or 1 */
-    public ClientInitializer(RequestProcessor processor, ClientLimits limits, DoubleSupplier joinProgress) {
+    public ClientInitializer(
+            LoopRuntime runtime, RequestProcessor processor, ClientLimits limits, DoubleSupplier joinProgress) {
+        this.runtime = runtime;
         this.joinProgress = joinProgress;
         this.processor = processor;
         this.limits = limits;
@@ -45,12 +51,14 @@ public final class ClientInitializer extends ChannelInitializer<Channel> {
             var _ = channel.close();
             return;
         }
+        Loop loop = requireNonNull(runtime.findCurrentLoop());
         ClientConnection connection = new ClientConnection(
                 channel,
+                loop,
                 processor,
                 limits,
                 admission,
-                intakes.computeIfAbsent(EventLoop.getCurrent(), this::createIntake),
+                intakes.computeIfAbsent(loop, this::createIntake),
                 largeFrameBytes,
                 pendingRequestBytes,
                 responseBacklog,
@@ -64,9 +72,12 @@ public final class ClientInitializer extends ChannelInitializer<Channel> {
         return admission;
     }
 
-    private RequestIntake createIntake(EventLoop loop) {
+    private RequestIntake createIntake(Loop loop) {
         return new RequestIntake(
-                loop, EventLoop::getMonotonicMicros, limits.maxWait().toNanos() / 1000, limits.maxWaitingBytes());
+                loop,
+                processor.getClock()::getMonotonicMicros,
+                limits.requestTimeout().toNanos() / 1000,
+                limits.maxWaitingBytes());
     }
 
     public int getConnectionCount() {

@@ -12,7 +12,7 @@ import java.time.Duration;
  * @param maxUnsentResponseBytes for the responses that clients have not read
  * @param maxRequestsPerConnection a connection with this many unanswered requests is not read
  * @param maxWaitingBytes for the requests that wait for one event loop; see {@link RequestIntake}
- * @param maxWait such a request is refused after this time
+ * @param requestTimeout the time from the arrival of a request to its {@link io.rondo.cql.request.Deadline}
  * @param frameTimeout a body above 64 KiB that takes longer to arrive is refused, which returns its memory
  * @param handshakeTimeout a connection that has not logged in by then is closed
  * @param announcementWindow the shortest time over which connections hear of a join; see {@link AnnouncementDelay}
@@ -24,12 +24,12 @@ public record ClientLimits(
         long maxUnsentResponseBytes,
         int maxRequestsPerConnection,
         long maxWaitingBytes,
-        Duration maxWait,
+        Duration requestTimeout,
         Duration frameTimeout,
         Duration handshakeTimeout,
         Duration announcementWindow) {
     /** Responses wait in direct memory, of which the JVM allows as much as of heap. */
-    public static ClientLimits createDefault(int loopCount, Duration maxWait, Duration announcementWindow) {
+    public static ClientLimits createDefault(int loopCount, Duration requestTimeout, Duration announcementWindow) {
         return new ClientLimits(
                 16_384,
                 16 << 20,
@@ -37,7 +37,7 @@ public record ClientLimits(
                 Runtime.getRuntime().maxMemory() / 4,
                 4096,
                 Runtime.getRuntime().maxMemory() / 8 / loopCount,
-                maxWait,
+                requestTimeout,
                 Duration.ofSeconds(10),
                 Duration.ofSeconds(30),
                 announcementWindow);

@@ -1,6 +1,6 @@
 package io.rondo.server.client;
 
-import io.rondo.server.loop.EventLoop;
+import io.rondo.server.loop.Loop;
 import java.util.ArrayDeque;
 import java.util.function.LongSupplier;
 
@@ -24,9 +24,9 @@ final class RequestIntake {
 
     private record Entry(Waiter request, int byteCount, long deadlineMicros) {}
 
-    private final EventLoop loop;
+    private final Loop loop;
     private final LongSupplier clockMicros;
-    private final long maxWaitMicros;
+    private final long timeoutMicros;
     private final long maxBytes;
     private final ArrayDeque<Entry> waiting = new ArrayDeque<>();
     private final Runnable finishTask = this::finishIteration;
@@ -35,10 +35,10 @@ final class RequestIntake {
     private int startedCount;
     private boolean isFinishScheduled;
 
-    RequestIntake(EventLoop loop, LongSupplier clockMicros, long maxWaitMicros, long maxBytes) {
+    RequestIntake(Loop loop, LongSupplier clockMicros, long timeoutMicros, long maxBytes) {
         this.loop = loop;
         this.clockMicros = clockMicros;
-        this.maxWaitMicros = maxWaitMicros;
+        this.timeoutMicros = timeoutMicros;
         this.maxBytes = maxBytes;
     }
 
@@ -52,12 +52,13 @@ final class RequestIntake {
         return true;
     }
 
-    void addRequest(Waiter request, int frameBytes) {
-        Entry entry = new Entry(request, frameBytes + ENTRY_BYTES, clockMicros.getAsLong() + maxWaitMicros);
+    void addRequest(Waiter request, int frameBytes, long deadlineMicros) {
+        Entry entry = new Entry(request, frameBytes + ENTRY_BYTES, deadlineMicros);
         waiting.add(entry);
         byteCount += entry.byteCount();
         while (byteCount > maxBytes) {
-            refuseOldest(entry.deadlineMicros());
+            overloadedUntilMicros = deadlineMicros;
+            refuseOldest();
         }
         scheduleFinish();
     }
@@ -78,13 +79,16 @@ final class RequestIntake {
     }
 
     /**
-     * Once requests are refused anyway, the newest go first, because their clients are the least likely to have timed out. The others
-     * still wait for the whole {@code maxWaitMicros}, which keeps a driver from trying one node after another.
+     * Once the oldest request has too little time left for the later queues, the newest go first, because their clients are the least
+     * likely to have timed out. The others still wait until their deadline, which keeps a driver from trying one node after another.
      */
     private void startWaitingRequests() {
         long nowMicros = clockMicros.getAsLong();
+        if (!waiting.isEmpty() && waiting.element().deadlineMicros() - nowMicros <= timeoutMicros / 3) {
+            overloadedUntilMicros = nowMicros + timeoutMicros;
+        }
         while (!waiting.isEmpty() && nowMicros >= waiting.element().deadlineMicros()) {
-            refuseOldest(nowMicros + maxWaitMicros);
+            refuseOldest();
         }
         for (; startedCount < REQUESTS_PER_ITERATION && !waiting.isEmpty(); startedCount++) {
             Entry entry = nowMicros < overloadedUntilMicros ? waiting.removeLast() : waiting.removeFirst();
@@ -94,8 +98,7 @@ final class RequestIntake {
         scheduleFinish();
     }
 
-    private void refuseOldest(long newOverloadedUntilMicros) {
-        overloadedUntilMicros = newOverloadedUntilMicros;
+    private void refuseOldest() {
         Entry entry = waiting.remove();
         byteCount -= entry.byteCount();
         entry.request().refuse();

@@ -18,6 +18,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.ChannelPromise;
 import io.netty.channel.embedded.EmbeddedChannel;
+import io.rondo.server.loop.LoopRuntime;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -172,6 +173,7 @@ class ClientMemoryTest {
         int maxUnsentBytes = 256 << 10;
         Duration timeout = TestCluster.MAX_WAIT;
         ClientInitializer initializer = new ClientInitializer(
+                LoopRuntime.SYSTEM,
                 node.processor,
                 new ClientLimits(
                         1,

@@ -8,7 +8,6 @@ import com.datastax.oss.protocol.internal.ProtocolConstants.Opcode;
 import com.datastax.oss.protocol.internal.request.Query;
 import com.datastax.oss.protocol.internal.response.result.Rows;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -71,12 +70,25 @@ class ExpensiveRequestTest {
     @Test
     void overdueWriteIsRefusedAndNotApplied() throws Exception {
         queueExpensiveWrite();
-        cluster.schedulerNanos.addAndGet(Duration.ofSeconds(2).toNanos());
+        cluster.schedulerNanos.addAndGet(TestCluster.MAX_WAIT.plusSeconds(1).toNanos());
         resumption.release();
 
-        assertError(client.receive().message, ErrorCode.OVERLOADED, "more than 1000 ms; nothing was applied");
+        assertError(client.receive().message, ErrorCode.OVERLOADED, "until its deadline; nothing was applied");
         assertThat(((Rows) client.query("SELECT * FROM ks.t WHERE k = 11")).getData())
                 .isEmpty();
+    }
+
+    @Test
+    void waitForAJobShortensTheWaitInTheDatabase() throws Exception {
+        queueExpensiveWrite();
+        long latestDeadlineMicros =
+                node.processor.getClock().getMonotonicMicros() + TestCluster.MAX_WAIT.toNanos() / 1000;
+        cluster.monotonicOffsetMicros.addAndGet(50_000_000);
+        resumption.release();
+
+        assertThat(client.receive().message.opcode).isEqualTo(Opcode.RESULT);
+        assertThat(cluster.lastDeadlineMicros)
+                .isBetween(latestDeadlineMicros - 20_000_000, latestDeadlineMicros + 20_000_000);
     }
 
     @Test

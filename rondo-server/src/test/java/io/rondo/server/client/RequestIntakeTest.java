@@ -13,7 +13,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 class RequestIntakeTest {
-    private static final long MAX_WAIT_MICROS = 1000;
+    private static final long TIMEOUT_MICROS = 1000;
     private static final int REQUEST_COUNT = 4 * REQUESTS_PER_ITERATION;
 
     private final CompletableFuture<Boolean> completion = new CompletableFuture<>();
@@ -39,11 +39,19 @@ class RequestIntakeTest {
 
     @Test
     void newestStartFirstOnceOthersHaveExpired() {
-        submitRequests(Long.MAX_VALUE, MAX_WAIT_MICROS);
+        submitRequests(Long.MAX_VALUE, TIMEOUT_MICROS);
 
         assertThat(refused).isEqualTo(listIndexes(REQUESTS_PER_ITERATION, REQUEST_COUNT / 2));
         assertThat(started.subList(REQUESTS_PER_ITERATION, started.size()))
                 .isEqualTo(listIndexes(REQUEST_COUNT / 2, REQUEST_COUNT).reversed());
+    }
+
+    @Test
+    void newestStartFirstBeforeAnyExpires() {
+        submitRequests(Long.MAX_VALUE, TIMEOUT_MICROS - 1);
+
+        assertThat(started.subList(REQUESTS_PER_ITERATION, started.size()))
+                .isEqualTo(listIndexes(REQUESTS_PER_ITERATION, REQUEST_COUNT).reversed());
     }
 
     @Test
@@ -55,7 +63,7 @@ class RequestIntakeTest {
 
     /** Submits requests of 1,000 bytes in one iteration, the second half {@code gapMicros} after the first. */
     private void submitRequests(long maxBytes, long gapMicros) {
-        RequestIntake intake = new RequestIntake(loop, () -> nowMicros, MAX_WAIT_MICROS, maxBytes);
+        RequestIntake intake = new RequestIntake(loop, () -> nowMicros, TIMEOUT_MICROS, maxBytes);
         loop.start();
         loop.execute(() -> {
             loop.addPoller(() -> {
@@ -69,7 +77,7 @@ class RequestIntakeTest {
                 if (intake.tryStart()) {
                     started.add(index);
                 } else {
-                    intake.addRequest(createWaiter(index), 1000);
+                    intake.addRequest(createWaiter(index), 1000, nowMicros + TIMEOUT_MICROS);
                 }
             }
         });

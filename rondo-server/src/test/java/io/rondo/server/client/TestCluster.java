@@ -8,17 +8,18 @@ import com.datastax.oss.driver.api.core.config.DefaultDriverOption;
 import com.datastax.oss.driver.api.core.config.DriverConfigLoader;
 import com.datastax.oss.driver.api.core.config.ProgrammaticDriverConfigLoaderBuilder;
 import io.netty.channel.Channel;
+import io.rondo.cql.TaskScheduler;
 import io.rondo.cql.auth.AccessControl;
 import io.rondo.cql.priority.LowPriorityScheduler;
 import io.rondo.cql.priority.LowPriorityService;
+import io.rondo.cql.request.RequestHost;
 import io.rondo.cql.request.RequestProcessor;
 import io.rondo.cql.schema.SchemaCodec;
 import io.rondo.cql.system.ClusterView;
 import io.rondo.cql.system.MemoryDatabase;
-import io.rondo.membership.state.Node;
 import io.rondo.protocol.api.Callback;
 import io.rondo.protocol.api.Command;
-import io.rondo.protocol.api.Database;
+import io.rondo.protocol.api.DeadlineDatabase;
 import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.api.ReadResult;
 import io.rondo.protocol.api.Register;
@@ -30,11 +31,13 @@ import io.rondo.protocol.ring.FeatureLevel;
 import io.rondo.protocol.ring.Ranges;
 import io.rondo.protocol.row.Span;
 import io.rondo.server.loop.EventLoop;
+import io.rondo.server.loop.LoopRuntime;
 import io.rondo.server.loop.Sockets;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
+import java.util.Random;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -48,6 +51,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import org.slf4j.LoggerFactory;
 
 /** Nodes in this process that serve real sockets and share one {@link MemoryDatabase}. */
 final class TestCluster implements AutoCloseable {
@@ -88,6 +92,9 @@ final class TestCluster implements AutoCloseable {
 
     /** Delivers the result of each command that has run. */
     volatile Executor resultInterceptor = Runnable::run;
+
+    /** That of the last command. */
+    volatile long lastDeadlineMicros;
 
     volatile double joinProgress = 1;
     volatile FeatureLevel featureLevel = FeatureLevel.LATEST;
@@ -167,7 +174,7 @@ final class TestCluster implements AutoCloseable {
         };
     }
 
-    final class TestNode implements ClusterView, Database {
+    final class TestNode implements ClusterView, DeadlineDatabase {
         final MemoryRegister rolesRegister = new MemoryRegister(roles);
         final MemoryRegister schemaRegister = new MemoryRegister(schema, rolesRegister);
         final AccessControl accessControl =
@@ -189,9 +196,17 @@ final class TestCluster implements AutoCloseable {
             this.index = index;
             schemaRegister.addListener(_ -> executor.execute(
                     () -> nodes.stream().filter(_ -> spreadsSchema).forEach(node -> node.schemaRegister.catchUp())));
-            processor = new RequestProcessor(
-                    this, schemaRegister, this, clock, executor, lowPriority, requiresLogin ? accessControl : null);
-            initializer = new ClientInitializer(processor, limits, () -> joinProgress);
+            processor = new RequestProcessor(new RequestHost(
+                    this,
+                    schemaRegister,
+                    this,
+                    clock,
+                    new Random(),
+                    TaskScheduler.of(executor),
+                    lowPriority,
+                    requiresLogin ? accessControl : null,
+                    LoggerFactory.getLogger(TestCluster.class)::error));
+            initializer = new ClientInitializer(LoopRuntime.SYSTEM, processor, limits, () -> joinProgress);
             loop.start();
             Channel listener = Sockets.listen(
                     loop, List.of(loop), new InetSocketAddress("127.0.12." + (index + 1), port), initializer);
@@ -216,6 +231,17 @@ final class TestCluster implements AutoCloseable {
         @Override
         public void read(List<Span> spans, Callback<ReadResult> callback) {
             interceptor.accept(() -> rows.read(spans, callback), callback);
+        }
+
+        @Override
+        public void submit(Command command, long deadlineMicros, Callback<byte[]> callback) {
+            lastDeadlineMicros = deadlineMicros;
+            submit(command, callback);
+        }
+
+        @Override
+        public void read(List<Span> spans, long deadlineMicros, Callback<ReadResult> callback) {
+            read(spans, callback);
         }
 
         @Override

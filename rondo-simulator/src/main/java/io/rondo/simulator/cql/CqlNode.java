@@ -3,16 +3,14 @@ package io.rondo.simulator.cql;
 import static java.util.Objects.requireNonNull;
 
 import io.rondo.cql.CqlException;
-import io.rondo.cql.plan.Execution;
 import io.rondo.cql.plan.Result;
+import io.rondo.cql.system.MemoryExecution;
 import io.rondo.cql.type.Values;
 import io.rondo.protocol.api.Callback;
 import io.rondo.protocol.api.Command;
 import io.rondo.protocol.api.Database;
 import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.api.ReadResult;
-import io.rondo.protocol.host.Clock;
-import io.rondo.protocol.ring.Ranges;
 import io.rondo.protocol.row.Span;
 import io.rondo.simulator.cluster.NodeProcess;
 import io.rondo.simulator.core.Environment;
@@ -49,65 +47,38 @@ record CqlNode(NodeProcess process) implements Database {
         }
     }
 
-    private record Call(
-            byte[] @Nullable [] getValues,
-            byte @Nullable [] getRequestId,
-            Database getDatabase,
-            Ranges getRanges,
-            Clock getClock,
-            Consumer<Answer> receiver)
-            implements Execution {
-        @Override
-        public int getPageSize() {
-            return Integer.MAX_VALUE;
-        }
-
-        @Override
-        public byte @Nullable [] getPagingState() {
-            return null;
-        }
-
-        @Override
-        public void complete(Result result) {
-            receiver.accept(new Answer(
-                    result instanceof Result.Rows rows
-                            ? rows.rows().decode(rows.columns().size())
-                            : List.of(),
-                    null));
-        }
-
-        @Override
-        public void fail(CqlException error) {
-            receiver.accept(new Answer(List.of(), error));
-        }
-    }
-
     /** Each of {@code values} is an {@link Integer} or a {@link UUID}. */
     void execute(Query query, List<?> values, @Nullable UUID requestId, Consumer<Answer> receiver) {
         Environment environment = process.getCluster().getEnvironment();
         environment.trace().log(process.getMachine(), "runs", query, values, requestId);
-        query.plan.execute(new Call(
+        Consumer<Answer> tracingReceiver = answer -> {
+            environment
+                    .trace()
+                    .log(
+                            process.getMachine(),
+                            "answers",
+                            query,
+                            values,
+                            "with",
+                            answer.rows().size(),
+                            "rows and",
+                            answer.error());
+            receiver.accept(answer);
+        };
+        query.plan.execute(new MemoryExecution(
+                this,
+                environment.parameters().ranges(),
+                process.getClock(),
                 values.stream()
                         .map(value -> value instanceof UUID uuid ? Values.ofUuid(uuid) : Values.ofInt((Integer) value))
                         .toArray(byte[][]::new),
                 requestId == null ? null : Values.ofUuid(requestId),
-                this,
-                environment.parameters().ranges(),
-                process.getClock(),
-                answer -> {
-                    environment
-                            .trace()
-                            .log(
-                                    process.getMachine(),
-                                    "answers",
-                                    query,
-                                    values,
-                                    "with",
-                                    answer.rows().size(),
-                                    "rows and",
-                                    answer.error());
-                    receiver.accept(answer);
-                }));
+                result -> tracingReceiver.accept(new Answer(
+                        result instanceof Result.Rows rows
+                                ? rows.rows().decode(rows.columns().size())
+                                : List.of(),
+                        null)),
+                error -> tracingReceiver.accept(new Answer(List.of(), error))));
     }
 
     @Override

@@ -1,0 +1,22 @@
+package io.rondo.cql.request;
+
+import io.rondo.cql.auth.Grant;
+import io.rondo.cql.plan.Plan;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A statement or a batch, resolved against one version of the schema. Immutable. */
+sealed interface PlannedRequest permits PlannedStatement, PlannedBatch {
+    /** Null unless the request reads or writes rows. */
+    @Nullable
+    Plan getPlan();
+
+    long getSchemaVersion();
+
+    /** @param hasRequestId whether the custom payload has an ID that the request must use */
+    List<Grant> getRequiredGrants(boolean hasRequestId);
+
+    ResultMetadata.Cache getMetadataCache();
+
+    boolean isWrite();
+}
