@@ -14,3 +14,12 @@ which must fail no request.
 **Tests.** `TtlStartTest.suspendedMajorityStartsNoTtlUntilItReachesTheOthers`. Expected to fail: `suspensionThatNoKernelCountsStartsNoTtlBehind`.
 
 **Cost.** After a suspension of all machines, writes with a TTL are refused for about 6 s.
+
+## Independent check for 0.7.0
+
+A model that had not written the argument checked it. It holds if every clock stops. It did not hold for a suspension that the wall clock shows: P4 lets a wrong step delay requests, and peers can tell the two cases apart.
+After 0.5 s an isolated majority started TTLs 600 s behind.
+
+**Fix.** `WallJumpCheck` holds TTLs until the node has caught up, a peer without the jump has its time, or a majority of every range has used no later time. The test above now runs with and without the kernel's count.
+
+**Cost.** If all reachable wall clocks step forward while a range has no majority, writes with a TTL are refused, as in [K19](K19-ttl-refused-after-full-stop.md).

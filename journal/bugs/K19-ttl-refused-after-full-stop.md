@@ -19,3 +19,5 @@ effect, because the other side may have slewed by 0.1% of it.
 `healthyRangesStartTtlsAfterARebootOrALongStop`.
 
 **Cost.** One more field in `membership/clock`.
+
+**In 0.7.0** `--without-majority` is gone, because it could shorten TTLs ([K6](K6-uncounted-outage.md)). The operator starts the missing replicas, or declares them lost.

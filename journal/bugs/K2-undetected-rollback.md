@@ -17,3 +17,13 @@ once the node has that peer's schema, as it did for the epoch.
 `RollbackCheckTest.rollbackWithItsMarkerIsDetectedByALateAnswer`.
 
 **Cost.** Eight bytes in the peer handshake, and one small write to tmpfs for each register version.
+
+## Independent check for 0.7.0
+
+A model that had not written the argument checked it. It read the argument and the documented cases, and ran nothing new.
+
+- Two replicas that return to copies while the third has been away: it holds, since no disk has the write.
+- A marker as old as the disk: it holds. Waiting for the silent replica would stop a range that has a majority, at every restart.
+- A copy that lacks only its last exchange, or its last work for an unreachable coordinator: **the argument is too strong.** The rollback is undetectable, but another replica can still hold its own vote for the write.
+  The state equals that of a run in which this node never got the message, and committing would be right in both. So a rebooted node could refrain from answering "no record" in a recovery until it has copied its peers' undecided votes.
+  That changes the recovery rule and needs the model checker. It was not built, and the loss was not reproduced.

@@ -58,3 +58,28 @@ A restore into a cluster that has itself taken a step lowers the write time of a
 
 **Cost.** Two machines with the same boot ID, such as clones of one memory snapshot, are taken for one if a disk moves between them. The file `membership/clock-lag`, only after a lag of a second or a step.
 Two control messages. Each gap stays in the cluster register with 28 bytes, and a step costs a barrier on every range.
+
+## In 0.7.0 a step counts toward no TTL
+
+A model that had not written the argument for late expiry checked it, and it holds. It also applies to the step: whatever counts an outage trusts the wall clocks. The sections above describe 0.6.0.
+
+| Option | Verdict |
+|---|---|
+| Refuse the four known uses, and date a lag by the last reboot | A correction of the clocks at a reboot, which is when NTP makes it, still reads as an outage and expires live cells. |
+| Delete the command | `WRITETIME` and the retention of outcomes would keep a lag of three days for eight years. |
+| The gap spares every cell (chosen) | No reading of a clock can shorten a TTL. Older cells now stay late by the outage, with no remedy. |
+
+That deleted the lag history, its survey and two messages, steps of continuous time, and `--without-majority`. Even as a mere settlement, that option could shorten TTLs: the silent nodes may have stopped later than the others.
+
+**Seed 731.** At `c3314bcd` it loses a lease of 3 s after 0.9 s. The record above attributes that to a gap that takes effect later than its length, which sparing every cell does not cure.
+A step now commits an announcement first, and places the gap once every node that can use its time knows that. A transaction of the announcement's epochs that is dated after the gap's earliest end adds the length to its TTLs.
+Such a cell can last longer by the step. Refusing those writes instead would let the metadata range block all others, and would miss transactions that a recovery dates later. The metadata replicas finish an abandoned step.
+
+**The restore.** No TTL gives a cell that is dated within a gap of the target both its write time and its expiry. The target must be new anyway, so one that has stepped is refused.
+
+**The planted bug** `clock-settled-by-one-range` replaces one line, found by its text. A refactoring had moved that text into the rule for the two replica sets of a move, so the patch planted another bug,
+which 1,200 runs of `RandomOutageTest` passed. Both bugs are now planted, and `UncountedOutageTest` and `TopologyTest` detect them.
+
+**Tests.** `ClockGapTest`, whose `stepThatIsInterruptedForLongerThanItsLength…` pins the late gap; `ExpiryTest`; `RestoreServiceTest`; `ClusterTimeChecker`.
+
+**Cost.** A step takes two epochs, and 11 s instead of 6 if a node is down.

@@ -6,3 +6,5 @@
 - **Fix.** A step that passes the end of that wait needs no promises if a majority of every range answers, and after 8 s still cannot give them. It still succeeds only once such a majority has stored it.
 - **First attempt.** It required that the stepping node waits too, and failed on real nodes. A node that starts late takes a peer's time, and has no wait.
 - **Test.** `ClockStepTest.stepAfterALongStopOfRelease04NeedsOnlyAMajorityOfEveryRange`.
+
+**Undone in 0.7.0.** That step counted toward every TTL ([K6](K6-uncounted-outage.md)). After such an upgrade, writes with a TTL and the step wait for the 10 minutes.

@@ -23,3 +23,8 @@ a day before the loss, while the survivor was cut off. The survivor's disk and a
 
 **Cost.** An optional trailing field in the schema and one in the guard, only in such clusters. New cluster IDs are version 7 UUIDs. The backup format stays 3. A
 backup through a node of an earlier release has no such list.
+
+## Independent check for 0.7.0
+
+A model that had not written the argument checked it. It holds: cluster time may be the only right clock, so no ID below it can be proved newer than the loss. The result is an error, never a wrong status.
+It also refuses new requests with such IDs, which is needed for the same reason. The [fault model](../../docs/guarantees.md#fault-model) states it.

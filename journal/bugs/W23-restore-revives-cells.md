@@ -28,3 +28,9 @@ A tester (a model) revived a cell with only the command's clock 35 s slow. Every
 **Test.** `TimeShiftTest`.
 
 **Cost.** One more field in the manifest, which earlier releases ignore.
+
+## Independent check for 0.7.0
+
+A model that had not written the argument checked it. It holds for both cases, by the readings that `TimeShift` gets. It omitted the mirror case: if the new cluster and the command share a fast clock, every reading is that of
+a later restore, and cells expire **early**. Only a restore that never counts the backup's age would avoid that, and it would revive every expired lease. The backup is unchanged, so the restore can be repeated.
+The [fault model](../../docs/guarantees.md#fault-model) states both.

@@ -22,3 +22,17 @@ On real nodes, one damaged block then cost 7 of 6,000 rows instead of 752.
 
 **Open.** No replica can list the keys that the lost blocks wrote, so no slice over them can be answered (`RowDamageTest.sliceBetweenTheKeysOfADamagedBlockIsReadable`).
 Where two damaged blocks of one node overlap, neither filter is kept. About 1% of the intact keys match the filter; they are unreadable, and `recover-range` deletes them.
+
+## In 0.7.0 `recover-range` exports them
+
+A readable row whose key matches the filter, or has none, is either current or an older version of a lost write. Keeping it could duplicate an item, and deleting it could lose one. The survivor now writes it to a CQL script, syncs that, and then deletes it.
+
+| Choice | Reason |
+|---|---|
+| The survivor exports, not the command | Damage that is found between an export by the command and the loss would be deleted unexported. |
+| CQL, not CSV | It keeps the TTL of each cell, counters and absent row markers, and its condition spares newer rows. |
+| Intervals without a filter are no longer deleted at once | They need the export too. So a restart now interrupts them as well, except in the metadata range. |
+
+The command also erased every copy but the survivor's, such as a joiner's or that of a second survivor of five. It now first compares those by digests, and their holders export the differences. The range has no majority, so no new write commits meanwhile.
+
+**Tests.** `DamageScenarioTest.forcedRecovery…`, `RowScriptTest`, `DamagedRowsIT.versionsBehindADamagedBlock…` and `RecoverRangeIT.rowsOfAnErasedCopy…`. Slices over damaged keys still fail until the command has run.

@@ -17,3 +17,5 @@ That unblocked the partition in the simulator. But a restart erases that knowled
 A safe version needs a durable bound on the transactions that a replica may have served, checked before every read of an input, and must exclude former voters. That was not built.
 
 **Cost.** None without damage.
+
+**In 0.7.0** the partition is still blocked until `recover-range`, but that [discards no readable row](W9-damaged-blocks-in-a-wide-partition.md).
