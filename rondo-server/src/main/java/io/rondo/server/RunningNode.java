@@ -23,6 +23,7 @@ import io.rondo.membership.state.Node;
 import io.rondo.membership.state.NodeDescriptor;
 import io.rondo.membership.state.NodeState;
 import io.rondo.protocol.Engine;
+import io.rondo.protocol.Settings;
 import io.rondo.protocol.api.Callback;
 import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.api.Register;
@@ -35,6 +36,7 @@ import io.rondo.protocol.state.ScrubCursor;
 import io.rondo.server.admin.AdminApi;
 import io.rondo.server.admin.AdministeredNode;
 import io.rondo.server.admin.HttpInitializer;
+import io.rondo.server.archive.ArchiveService;
 import io.rondo.server.backup.BackupService;
 import io.rondo.server.backup.RestoreService;
 import io.rondo.server.client.ClientLimits;
@@ -60,6 +62,7 @@ import io.rondo.server.peer.Handshaker;
 import io.rondo.server.peer.LocalMember;
 import io.rondo.server.peer.PeerDirectory;
 import io.rondo.server.peer.SchemaFence;
+import io.rondo.server.restore.ArchiveRestoreService;
 import io.rondo.server.routing.EngineGroup;
 import io.rondo.server.routing.RoutingDatabase;
 import io.rondo.server.security.TlsContexts;
@@ -122,6 +125,8 @@ final class RunningNode implements MembershipListener, AdministeredNode {
     private volatile @Nullable ClientService clients;
     private volatile @Nullable DiskMarker diskMarker;
     private volatile @Nullable DriverView driverView;
+    private volatile @Nullable ArchiveService archive;
+    private volatile @Nullable ArchiveRestoreService archiveRestore;
 
     // Confined to the control loop.
     private @Nullable DiskGuard diskGuard;
@@ -232,6 +237,9 @@ final class RunningNode implements MembershipListener, AdministeredNode {
         if (clients != null) {
             clients.drain(isLeaving);
         }
+        if (archive != null) {
+            archive.stop();
+        }
         loops.stop();
     }
 
@@ -328,6 +336,7 @@ final class RunningNode implements MembershipListener, AdministeredNode {
         }
         if (engines != null) {
             engines.setState(requireNonNull(peerDirectory.findState()));
+            findArchiveService().ifPresent(ArchiveService::onStateChange);
         }
     }
 
@@ -375,6 +384,23 @@ final class RunningNode implements MembershipListener, AdministeredNode {
             acceptor.setEngineTransports(group.getTransports());
             database.setEngines(group);
             startedEngines.complete(group);
+            startArchiveServices(group, localMember.nodeId(), environment.settings());
+        });
+    }
+
+    private void startArchiveServices(EngineGroup group, int nodeId, Settings settings) {
+        archiveRestore = new ArchiveRestoreService(
+                database,
+                membership.getRegister(RegisterName.SCHEMA),
+                requireNonNull(driverView),
+                membership.getClock());
+        ArchiveService service = new ArchiveService(
+                nodeId, group, membership, directory.getPath(), settings.snapshotBytesPerSecond(), storage::getUsage);
+        archive = service;
+        service.onStateChange();
+        var _ = termination.exceptionally(_ -> {
+            service.abort();
+            return false;
         });
     }
 
@@ -490,6 +516,16 @@ final class RunningNode implements MembershipListener, AdministeredNode {
                         membership.getRegister(RegisterName.ROLES),
                         view,
                         membership.getClock()));
+    }
+
+    @Override
+    public Optional<ArchiveRestoreService> findArchiveRestoreService() {
+        return Optional.ofNullable(archiveRestore);
+    }
+
+    @Override
+    public Optional<ArchiveService> findArchiveService() {
+        return Optional.ofNullable(archive);
     }
 
     @Override

@@ -16,7 +16,10 @@ import io.rondo.membership.state.ClusterState;
 import io.rondo.membership.state.LossReport;
 import io.rondo.membership.state.Node;
 import io.rondo.protocol.backup.BackupRequest;
+import io.rondo.protocol.ring.ArchiveConfig;
 import io.rondo.protocol.ring.NodeSet;
+import io.rondo.server.archive.ArchiveMetrics;
+import io.rondo.server.archive.ArchiveService;
 import io.rondo.server.backup.BackupMetadata;
 import io.rondo.server.backup.BackupService;
 import io.rondo.server.backup.DrainRequest;
@@ -30,6 +33,11 @@ import io.rondo.server.fault.FaultInjector;
 import io.rondo.server.format.Json;
 import io.rondo.server.metrics.NodeMetrics;
 import io.rondo.server.metrics.NodeStatus;
+import io.rondo.server.restore.ArchiveRestoreService;
+import io.rondo.server.restore.FinishTableRequest;
+import io.rondo.server.restore.JobRequest;
+import io.rondo.server.restore.RestoreProgress;
+import io.rondo.server.restore.TableRequest;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
@@ -95,7 +103,11 @@ public final class AdminApi {
                 new HttpAnswer(
                         HttpResponseStatus.OK,
                         NodeMetrics.CONTENT_TYPE,
-                        metrics.scrape(localNode.getStatus(), isAuthenticated).getBytes(UTF_8));
+                        metrics.scrape(
+                                        localNode.getStatus(),
+                                        localNode.findArchiveService().stream().flatMap(ArchiveMetrics::collectMetrics),
+                                        isAuthenticated)
+                                .getBytes(UTF_8));
             case "GET /health" -> reportHealth();
             case "GET /admin/status" -> reportIfMember(membership.createReport(), ClusterStatus::fromReport);
             case "GET /admin/ring" ->
@@ -130,6 +142,22 @@ public final class AdminApi {
             case "POST /admin/restore/drain" ->
                 runRestoreOperation(service -> service.drainRange(parseBody(body, DrainRequest.class)));
             case "POST /admin/restore/end" -> runRestoreOperation(RestoreService::finishRestore);
+            case "POST /admin/restore/job" ->
+                runArchiveRestore(service -> service.awaitJob(parseBody(body, JobRequest.class)));
+            case "POST /admin/restore/progress" ->
+                runArchiveRestore(service -> service.updateProgress(parseBody(body, RestoreProgress.class)));
+            case "POST /admin/restore/create-table" ->
+                runArchiveRestore(service -> service.createTable(parseBody(body, TableRequest.class)));
+            case "POST /admin/restore/finish-table" ->
+                runArchiveRestore(service -> service.finishTable(parseBody(body, FinishTableRequest.class)));
+            case "GET /admin/archive/node" -> runArchiveOperation(ArchiveService::getStatus);
+            case "GET /admin/archive/contents" -> runArchiveOperation(ArchiveService::readContents);
+            case "POST /admin/archive/create" ->
+                runArchiveOperation(service -> service.createArchive(parseBody(body, ArchiveConfig.Options.class)));
+            case "POST /admin/archive/check" ->
+                runArchiveOperation(service -> service.checkAccess(parseBody(body, ArchiveConfig.Options.class)));
+            case "POST /admin/archive/start" -> setArchive(parseBody(body, ArchiveConfig.Options.class));
+            case "POST /admin/archive/stop" -> setArchive(null);
             default -> HttpAnswer.ofRefusal(HttpResponseStatus.NOT_FOUND, "no such operation: " + method + " " + path);
         };
     }
@@ -245,6 +273,18 @@ public final class AdminApi {
 
     private HttpAnswer runRestoreOperation(ServiceOperation<RestoreService> operation) throws IOException {
         return runServiceOperation(localNode.findRestoreService(), operation);
+    }
+
+    private HttpAnswer runArchiveRestore(ServiceOperation<ArchiveRestoreService> operation) throws IOException {
+        return runServiceOperation(localNode.findArchiveRestoreService(), operation);
+    }
+
+    private HttpAnswer runArchiveOperation(ServiceOperation<ArchiveService> operation) throws IOException {
+        return runServiceOperation(localNode.findArchiveService(), operation);
+    }
+
+    private HttpAnswer setArchive(ArchiveConfig.@Nullable Options options) {
+        return runOperation(callback -> membership.setArchive(options, callback));
     }
 
     private static <S> HttpAnswer runServiceOperation(Optional<S> service, ServiceOperation<S> operation)

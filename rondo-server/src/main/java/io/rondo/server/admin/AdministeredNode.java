@@ -2,9 +2,11 @@ package io.rondo.server.admin;
 
 import io.rondo.cql.request.RoleCommands;
 import io.rondo.membership.state.AdminResult;
+import io.rondo.server.archive.ArchiveService;
 import io.rondo.server.backup.BackupService;
 import io.rondo.server.backup.RestoreService;
 import io.rondo.server.metrics.NodeStatus;
+import io.rondo.server.restore.ArchiveRestoreService;
 import java.util.Optional;
 
 /** The parts of a node that appear after its HTTP port opens. Thread-safe. */
@@ -20,6 +22,12 @@ public interface AdministeredNode {
 
     /** Empty until the engines have started. */
     Optional<RestoreService> findRestoreService();
+
+    /** Empty until the engines have started. */
+    Optional<ArchiveRestoreService> findArchiveRestoreService();
+
+    /** Empty until the engines have started. */
+    Optional<ArchiveService> findArchiveService();
 
     /** Present while the node waits for proof that its disk is current. Blocks until the control loop has answered. */
     Optional<String> findDiskWaitReason();

@@ -65,14 +65,16 @@ public final class NodeMetrics {
     }
 
     /** All metrics in the Prometheus text format. A token reveals a short partition key, so hot tokens are optional. */
-    public String scrape(NodeStatus status, boolean includesHotTokens) throws IOException {
+    public String scrape(NodeStatus status, Stream<MetricSnapshot> otherMetrics, boolean includesHotTokens)
+            throws IOException {
         List<MetricSnapshot> snapshots = Stream.of(
                         jvmRegistry.scrape().stream(),
                         collectEngineMetrics(),
                         includesHotTokens ? Stream.of(collectHotTokens()) : Stream.<MetricSnapshot>empty(),
                         collectStorageMetrics(),
                         collectNodeMetrics(status),
-                        collectClusterMetrics())
+                        collectClusterMetrics(),
+                        otherMetrics)
                 .flatMap(Function.identity())
                 .toList();
         ByteArrayOutputStream output = new ByteArrayOutputStream();
