@@ -30,7 +30,9 @@ class ResponseCheckTest {
 
         assertThat(answers)
                 .hasSize(3)
-                .containsOnly(status != ResponseStatus.PENDING && status != ResponseStatus.POSSIBLY_LOST);
+                .containsOnly(status != ResponseStatus.PENDING
+                        && status != ResponseStatus.POSSIBLY_LOST
+                        && status != ResponseStatus.UNREACHABLE);
     }
 
     @Test

@@ -6,6 +6,7 @@ import static io.rondo.cql.driver.DriverTrait.DECODES_BY_PREPARED_COLUMNS;
 import static io.rondo.cql.driver.DriverTrait.FAILS_ON_UNAVAILABLE_PREPARE;
 import static io.rondo.cql.driver.DriverTrait.FORGETS_PREPARED_TEXT;
 import static io.rondo.cql.driver.DriverTrait.HAS_SHORT_TIMEOUT;
+import static io.rondo.cql.driver.DriverTrait.IGNORES_TIMEOUTS;
 import static io.rondo.cql.driver.DriverTrait.IGNORES_TOKEN_CHANGES;
 import static io.rondo.cql.driver.DriverTrait.KEEPS_TIMESTAMP;
 import static io.rondo.cql.driver.DriverTrait.PREFERS_IDLE_REPLICA;
@@ -66,8 +67,11 @@ public enum DriverFamily {
             REORDERS_COLLECTIONS,
             RETRIES_ABANDONED_BATCH,
             RETRIES_ONLY_UNPREPARED,
+            IGNORES_TIMEOUTS,
             PREPARES_ON_DEMAND,
             DECODES_BY_PREPARED_COLUMNS),
+    /** Probably gocql with another {@code CQLVersion}, but old versions of other drivers send no name either. */
+    NAMELESS(KEEPS_TIMESTAMP, RENEWS_TIMESTAMP, REORDERS_COLLECTIONS, RETRIES_ABANDONED_BATCH, IGNORES_TIMEOUTS),
     /** Its copies may take any form. */
     UNKNOWN(KEEPS_TIMESTAMP, RENEWS_TIMESTAMP, REORDERS_COLLECTIONS);
 
@@ -94,7 +98,7 @@ public enum DriverFamily {
         }
         return name.toLowerCase(Locale.ROOT).contains("gocql") || (name.isEmpty() && ignoresSupportedVersion)
                 ? GOCQL
-                : UNKNOWN;
+                : name.isEmpty() ? NAMELESS : UNKNOWN;
     }
 
     boolean has(DriverTrait trait) {

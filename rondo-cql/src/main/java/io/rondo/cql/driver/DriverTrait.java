@@ -20,8 +20,10 @@ public enum DriverTrait {
     RETRIES_ABANDONED_REQUEST,
     /** {@link #RETRIES_ABANDONED_REQUEST}, for batches only. */
     RETRIES_ABANDONED_BATCH,
-    /** It retries any request after {@code UNPREPARED}, and none after a timeout. */
+    /** {@code UNPREPARED} is the only error that it retries, and it does so even for a statement that is not prepared. */
     RETRIES_ONLY_UNPREPARED,
+    /** It may retry no kind of timeout. */
+    IGNORES_TIMEOUTS,
     /** It retries a first attempt after a {@code WriteTimeout} of type {@code BATCH_LOG}, whether that is idempotent or not. */
     RETRIES_BATCH_LOG_TIMEOUT,
     /** It sends a request to the next node after {@code IsBootstrapping}. */

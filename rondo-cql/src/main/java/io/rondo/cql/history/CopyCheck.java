@@ -67,8 +67,8 @@ final class CopyCheck {
             if (hasUnreadDeletions() && !write.hasConditions()) {
                 return new Finding.DeletedRowsUnread().encode();
             }
-            if (!isHarmless(writes)) {
-                return encodeSuspicions(suspicions);
+            if (!isRepeatable() || writes.changesValues(timestampMicros)) {
+                return isInEffect() ? result : encodeSuspicions(suspicions);
             }
         }
         writes.applyWrites();
@@ -147,14 +147,24 @@ final class CopyCheck {
                 && ownMark.cellsHash() == write.hashReplacedCells();
     }
 
-    /** Whether a second run of the write has no effect, and gives the result of the first. */
-    private boolean isHarmless(DeferredWrites writes) {
+    /** Whether a second run of the write on the rows that it left would have no effect, and give the result of the first. */
+    private boolean isRepeatable() {
         return write.isIdempotent()
                 && !identity.hasGeneratedValue()
                 && (write.hasConditions() ? duplicate == null : !write.returnsRows())
                 && !(isLate() && command.startsTtl())
-                && !mayDeleteUnmarkedRows()
-                && !writes.changesValues(timestampMicros);
+                && !mayDeleteUnmarkedRows();
+    }
+
+    /** Whether the rows are exactly as the duplicate left them. A schema change may have bound this copy to other bytes. */
+    private boolean isInEffect() {
+        return duplicate != null
+                && duplicate.sequence() + 1 == history.getNextSequence()
+                && ownMark != null
+                && ownMark.versionHash() == versionHash
+                && ownMark.cellsHash() == write.hashReplacedCells()
+                && isRepeatable()
+                && !hasExpiredCell();
     }
 
     private boolean isLate() {
@@ -256,10 +266,7 @@ final class CopyCheck {
         int hash = 0;
         for (int index = 0; index < command.getRowReadCount(); index++) {
             byte[] row = findRow(index);
-            hash += row == null
-                    ? 0
-                    : Long.hashCode(
-                            HashCommon.murmurHash3(HashCommon.mix(StoredRow.getNewestMicros(row)) + row.length));
+            hash += row == null ? 0 : (int) Murmur3Partitioner.getToken(row);
         }
         return hash;
     }

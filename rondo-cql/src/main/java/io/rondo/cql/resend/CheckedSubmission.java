@@ -34,11 +34,14 @@ final class CheckedSubmission implements Callback<byte[]> {
     /** A witness resolves these. */
     private static final int RESPONSE_SUSPICIONS = REPEATED.getMask() | RECENTLY_REPEATED.getMask();
 
-    /** On a busy row every retry is overtaken again, so it runs after this many challenges. */
-    private static final int MAX_CHALLENGE_COUNT = 3;
+    /** On a busy row every retry is overtaken again, so one that arrives without delay runs after this many challenges. */
+    private static final int MAX_CHALLENGE_COUNT = 4;
 
-    /** The same for a retry that appears to have stalled, as each one does if the client's clock stands still. */
-    private static final int MAX_STALLED_CHALLENGE_COUNT = 8;
+    /** The same for a retry that appears delayed, as each one does if the client's clock stands still. */
+    private static final int MAX_DELAYED_CHALLENGE_COUNT = 8;
+
+    /** A client needs about this long to abandon a write and complete the next one. */
+    private static final long MAX_PROMPT_MICROS = 2000;
 
     private final GuardedWrite frame;
     private final CheckableWrite write;
@@ -101,14 +104,15 @@ final class CheckedSubmission implements Callback<byte[]> {
         if (retry == null) {
             return waivers;
         }
+        boolean isLastAttempt = retry.challengeCount()
+                >= (frame.getAgeMicros() <= MAX_PROMPT_MICROS ? MAX_CHALLENGE_COUNT : MAX_DELAYED_CHALLENGE_COUNT);
         return waivers
                 | RESPONSE_SUSPICIONS
                 | FORGOTTEN.getMask()
                 | DUPLICATE.getMaskIf(write.updatesCounter())
                 | (retry.isPlausible() ? GENERATED_KEY.getMask() | LATE.getMask() : Suspicion.NONE)
-                | OVERTAKEN.getMaskIf(
-                        retry.challengeCount() >= MAX_CHALLENGE_COUNT || (retry.isPlausible() && !canChallengeAgain()))
-                | LATE_AND_OVERTAKEN.getMaskIf(retry.challengeCount() >= MAX_STALLED_CHALLENGE_COUNT);
+                | OVERTAKEN.getMaskIf(isLastAttempt || (retry.isPlausible() && !canChallengeAgain()))
+                | LATE_AND_OVERTAKEN.getMaskIf(isLastAttempt);
     }
 
     private boolean canChallengeAgain() {
@@ -199,6 +203,12 @@ final class CheckedSubmission implements Callback<byte[]> {
                     GENERATED_KEY.isIn(finding.suspicions()),
                     frame.getNowMicros());
         }
+        // For an old entry, a witness can only save the challenge, which is not worth a timeout.
+        if (!isRecent && frame.guard.witnesses.isUnreachable(entry.coordinator())) {
+            var _ = frame.guard.witnesses.fetchStatus(witnesses, createQuery(), frame.channel); // It may have returned.
+            resolveSuspicions(finding.suspicions(), finding, witnesses, ResponseStatus.UNREACHABLE);
+            return;
+        }
         askWitnesses(witnesses, isSentConcurrently || !(isRecent || frame.mayBeRenewedResend()), status -> {
             if (status == ResponseStatus.UNREACHABLE && isRecent) {
                 // The driver may still wait for that write, and would then retry this one after a challenge.
@@ -214,9 +224,13 @@ final class CheckedSubmission implements Callback<byte[]> {
         if (isSkipped) {
             action.accept(ResponseStatus.SENT);
         } else {
-            WitnessQuery query = new WitnessQuery.EqualWrites(frame.fingerprint, frame.driverTimestamp);
-            frame.request.continueAfter(frame.guard.witnesses.fetchStatus(witnesses, query, frame.channel), action);
+            frame.request.continueAfter(
+                    frame.guard.witnesses.fetchStatus(witnesses, createQuery(), frame.channel), action);
         }
+    }
+
+    private WitnessQuery createQuery() {
+        return new WitnessQuery.EqualWrites(frame.fingerprint, frame.driverTimestamp);
     }
 
     private void resolveForgotten(Finding.Suspected finding) {

@@ -49,7 +49,7 @@ public final class GuardedWrite {
         this.driverTimestamp = driverTimestamp;
         exactFingerprint =
                 has(DriverTrait.KEEPS_TIMESTAMP) ? hashExactWrite(channel, request, driverTimestamp) : NO_FINGERPRINT;
-        boolean isRenewedBatch = isRenewedAfterUnprepared(channel, request);
+        boolean isRenewedBatch = isRenewedAfterUnprepared(channel, request) && request.isPrepared();
         fingerprint =
                 has(DriverTrait.RENEWS_TIMESTAMP) || isRenewedBatch ? hashContent(channel, request) : exactFingerprint;
         followsUnpreparedBatch = isRenewedBatch && channel.takeUnpreparedBatch(fingerprint);
@@ -196,7 +196,7 @@ public final class GuardedWrite {
      */
     void challengeFirstAttempt(Finding.@Nullable Suspected finding) {
         int state = finding == null ? Finding.NO_STATE : finding.state();
-        if (has(DriverTrait.RETRIES_ONLY_UNPREPARED) && tryChallengeWithUnprepared(state)) {
+        if (has(DriverTrait.IGNORES_TIMEOUTS) && tryChallengeWithUnprepared(state)) {
             return;
         }
         // The retry is sent after the write that has overtaken this one, unless the application has set that one's
@@ -241,16 +241,25 @@ public final class GuardedWrite {
                         channel.preparationCount.get() + (isUnprepared && request.isPrepared() ? 1 : 0),
                         state,
                         retry == null ? 1 : retry.challengeCount() + 1,
-                        isUnprepared && !has(DriverTrait.REUSES_STREAM_IDS)),
+                        getPermitEnd(isUnprepared)),
                 getNowMicros());
     }
 
-    private long getAgeMicros() {
+    private RetryPermits.End getPermitEnd(boolean isUnprepared) {
+        if (!isUnprepared) {
+            return RetryPermits.End.CHALLENGE_HANDLED;
+        }
+        return retry == null || has(DriverTrait.IGNORES_TIMEOUTS)
+                ? RetryPermits.End.FIRST_USE
+                : RetryPermits.End.EXPIRY;
+    }
+
+    long getAgeMicros() {
         return arrivalDelayMicros + getNowMicros() - arrivalMicros;
     }
 
     private static boolean isRenewedAfterUnprepared(ClientChannel channel, ClientRequest request) {
-        return channel.driver.has(DriverTrait.RENEWS_BATCH_TIMESTAMP) && request.isBatch() && request.isPrepared();
+        return channel.driver.has(DriverTrait.RENEWS_BATCH_TIMESTAMP) && request.isBatch();
     }
 
     private static long hashContent(ClientChannel channel, ClientRequest request) {

@@ -12,6 +12,16 @@ import org.jspecify.annotations.Nullable;
  * Thread-safe.
  */
 final class RetryPermits {
+    /** When a permit that has been used ends. Another thread's equal write may have used it before the retry arrived. */
+    enum End {
+        /** The retry can simply be challenged again. */
+        FIRST_USE,
+        /** The driver retries no second timeout, and sends the retry as soon as it has the challenge. */
+        CHALLENGE_HANDLED,
+        /** The driver may retry no further timeout, and sends the retry only after a preparation. */
+        EXPIRY
+    }
+
     /**
      * A challenged write.
      *
@@ -20,7 +30,6 @@ final class RetryPermits {
      * @param minPreparationCount the retry follows so many preparations on {@code channel}
      * @param state see {@link Retry#challengedState}
      * @param challengeCount includes this challenge
-     * @param isSingleUse whether the retry can simply be challenged again if another write has used its permit
      */
     record Permit(
             ClientChannel channel,
@@ -30,7 +39,7 @@ final class RetryPermits {
             int minPreparationCount,
             int state,
             int challengeCount,
-            boolean isSingleUse) {}
+            End end) {}
 
     /**
      * A write that may be a retry, and so would not be retried after another timeout.
@@ -125,9 +134,10 @@ final class RetryPermits {
         if (match == null) {
             return mayBeRetry ? IMPLAUSIBLE_RETRY : null;
         }
-        match.isUsed = true;
         Permit permit = match.permit;
-        return new Retry(true, driverTimestamp - permit.driverTimestamp(), permit.state(), permit.challengeCount());
+        int challengeCount = match.isUsed ? 1 : permit.challengeCount();
+        match.isUsed = true;
+        return new Retry(true, driverTimestamp - permit.driverTimestamp(), permit.state(), challengeCount);
     }
 
     private static boolean isLower(long timestamp, long otherTimestamp) {
@@ -137,10 +147,13 @@ final class RetryPermits {
 
     /** Returns null if no slot remains. */
     private static @Nullable List<Slot> removeClosed(List<Slot> slots, long nowMicros) {
-        slots.removeIf(slot -> nowMicros > slot.expiryMicros
-                || (slot.isUsed
-                        && (slot.permit.isSingleUse() || slot.permit.record().isHandled())));
+        slots.removeIf(slot -> nowMicros > slot.expiryMicros || (slot.isUsed && hasEnded(slot.permit)));
         return slots.isEmpty() ? null : slots;
+    }
+
+    private static boolean hasEnded(Permit permit) {
+        return permit.end() == End.FIRST_USE
+                || (permit.end() == End.CHALLENGE_HANDLED && permit.record().isHandled());
     }
 
     private static long getKey(long fingerprint, ClientChannel channel) {

@@ -4,7 +4,9 @@ import io.rondo.cql.history.CoordinatorId;
 import io.rondo.protocol.api.WriteOrigin;
 import io.rondo.protocol.api.WriteOrigin.ResponseStatus;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Function;
 
@@ -22,6 +24,7 @@ final class Witnesses {
 
     private static final int WINNER_CHECK_COUNT = 1024;
 
+    private final Set<CoordinatorId> unreachableWitnesses = ConcurrentHashMap.newKeySet();
     private final CoordinatorId localId;
     private final WitnessTable localTable;
     private final Function<WriteOrigin, CompletableFuture<ResponseStatus>> peers;
@@ -50,6 +53,11 @@ final class Witnesses {
         return status;
     }
 
+    /** Whether {@code witness} has not replied to the last query. */
+    boolean isUnreachable(CoordinatorId witness) {
+        return unreachableWitnesses.contains(witness);
+    }
+
     WinnerCheck checkWinner(CoordinatorId witness, WitnessQuery.Winner query, ClientChannel channel, long nowMicros) {
         WinnerCheck check = winnerChecks.get(getIndex(query));
         if (check == null || !check.query().equals(query)) {
@@ -70,7 +78,15 @@ final class Witnesses {
 
     private CompletableFuture<ResponseStatus> fetchStatus(
             CoordinatorId witness, WitnessQuery query, ClientChannel channel) {
-        return witness.equals(localId) ? localTable.awaitStatus(query, channel) : peers.apply(query.encode(witness));
+        if (witness.equals(localId)) {
+            return localTable.awaitStatus(query, channel);
+        }
+        return peers.apply(query.encode(witness)).thenApply(status -> {
+            var _ = status == ResponseStatus.UNREACHABLE
+                    ? unreachableWitnesses.add(witness)
+                    : unreachableWitnesses.remove(witness);
+            return status;
+        });
     }
 
     private static int getIndex(WitnessQuery.Winner query) {

@@ -159,11 +159,6 @@ public final class StoredRow {
         return encoded.length == HEADER_LENGTH;
     }
 
-    /** The latest write time of the cells of the table row {@code encoded}, or 0 if it has an unknown format. */
-    public static long getNewestMicros(byte[] encoded) {
-        return encoded[0] == FORMAT_VERSION ? ByteReader.getFixed(encoded, HEADER_LENGTH - Long.BYTES, Long.BYTES) : 0;
-    }
-
     /** False for a table row in an unknown format. */
     public static boolean hasTtl(byte[] encoded) {
         return encoded[0] == FORMAT_VERSION && (encoded[ROW_FLAGS_OFFSET] & Cell.HAS_TTL) != 0;

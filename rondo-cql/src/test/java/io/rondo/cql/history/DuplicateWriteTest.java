@@ -76,7 +76,8 @@ final class DuplicateWriteTest {
         session.define("ALTER TYPE point RENAME y TO x");
         session.define("ALTER TYPE point RENAME z TO y");
 
-        assertCopyRefused(session, insert);
+        session.run(insert);
+
         assertThat(session.run("SELECT p.x FROM t")).containsExactly("2");
     }
 

@@ -14,8 +14,15 @@ import com.datastax.oss.protocol.internal.response.Result;
 import com.datastax.oss.protocol.internal.response.error.ReadTimeout;
 import com.datastax.oss.protocol.internal.response.error.WriteTimeout;
 import com.datastax.oss.protocol.internal.response.result.SchemaChange;
+import io.rondo.cql.StoredValue;
+import io.rondo.protocol.api.Failure;
+import io.rondo.protocol.api.ReadResult;
+import io.rondo.protocol.ring.Ranges;
+import io.rondo.protocol.row.Keys;
+import io.rondo.protocol.row.Span;
 import io.rondo.testing.KnownBug;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -103,8 +110,35 @@ class ResentMetadataTest {
 
     @Test
     void passwordChangeThatLosesToAnotherPasswordStoresItsOwn() throws Exception {
-        assertThat(changePasswordConcurrently("other")).isInstanceOf(Result.class);
+        // No stored hash covers a password, so the two statements count as equal, and the loser must be repeated.
+        assertThat(changePasswordConcurrently("other")).isInstanceOf(ReadTimeout.class);
+        assertThat(second.call(createQuery("ALTER ROLE app WITH PASSWORD = 'new'", 12)))
+                .isInstanceOf(WriteTimeout.class);
+        assertThat(second.call(createQuery("ALTER ROLE app WITH PASSWORD = 'new'", 13)))
+                .isInstanceOf(Result.class);
         openConnection(0, "app", "new").close();
+    }
+
+    @Test
+    void storedHashDoesNotDependOnThePassword() throws Exception {
+        first.call(createQuery("ALTER ROLE app WITH PASSWORD = 'one'", 10));
+        List<Long> hashes = readStoredHashes();
+
+        try (RawClient client = openConnection(0, "app", "one")) {
+            client.call(createQuery("ALTER ROLE app WITH PASSWORD = 'two'", 20));
+        }
+
+        assertThat(readStoredHashes()).isNotEmpty().isEqualTo(hashes);
+    }
+
+    private List<Long> readStoredHashes() {
+        Span partition =
+                Span.ofInterval(Keys.getTokenStart(Ranges.METADATA_TOKEN), Keys.getTokenEnd(Ranges.METADATA_TOKEN));
+        CompletableFuture<ReadResult> result = new CompletableFuture<>();
+        cluster.nodes.getFirst().read(List.of(partition), StoredValue.createCallback(result, Failure.TIMEOUT));
+        return result.join().pages().getFirst().rows().stream()
+                .map(row -> ByteBuffer.wrap(row.value()).getLong())
+                .toList();
     }
 
     /** The response to a change to the password "new", which one to {@code winningPassword} overtakes. */

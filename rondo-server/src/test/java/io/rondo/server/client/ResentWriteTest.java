@@ -3,6 +3,7 @@ package io.rondo.server.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.datastax.oss.driver.api.core.uuid.Uuids;
 import com.datastax.oss.protocol.internal.Message;
 import com.datastax.oss.protocol.internal.ProtocolConstants.ConsistencyLevel;
 import com.datastax.oss.protocol.internal.request.Batch;
@@ -21,11 +22,13 @@ import com.datastax.oss.protocol.internal.response.result.Rows;
 import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.api.WriteOrigin;
 import io.rondo.protocol.api.WriteOrigin.ResponseStatus;
+import io.rondo.protocol.ring.FeatureLevel;
 import io.rondo.testing.KnownBug;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
@@ -34,6 +37,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.FieldSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -87,11 +91,11 @@ class ResentWriteTest {
     @FieldSource("PLAIN_WRITES")
     void lateCopiesWithLowerTimestampsUndoNothing(String statement) throws IOException {
         connectDriver(JAVA);
-        applyWrite(statement, 12);
-        applyWrite(SET_B, 20);
+        applyWrite(statement, 12_000);
+        applyWrite(SET_B, 20_000);
 
-        assertThat(send(stalled, statement, 10)).isInstanceOf(ReadTimeout.class);
-        assertThat(send(stalled, statement, 11)).isInstanceOf(ReadTimeout.class);
+        assertThat(send(stalled, statement, 10_000)).isInstanceOf(ReadTimeout.class);
+        assertThat(send(stalled, statement, 11_000)).isInstanceOf(ReadTimeout.class);
         assertThat(readValues()).containsExactly("b");
     }
 
@@ -143,12 +147,12 @@ class ResentWriteTest {
         applyWrite(SET_B, 300_000);
         cluster.clusterMicros = () -> startMicros + 1_000_000;
 
-        assertThat(stalled.call(createBatch(id, timestamp))).isInstanceOf(ReadTimeout.class);
+        assertThat(stalled.call(createBatch(id, timestamp))).isInstanceOf(WriteTimeout.class);
         assertThat(readValues()).containsExactly("b");
     }
 
     @Test
-    void batchOfGocqlWithASlowClockIsResent() throws IOException {
+    void batchOfGocqlWithASlowClockApplies() throws IOException {
         connectDriver(GOCQL);
         assertThat(healthy.call(createBatch(SET_A, 60_000_000))).isInstanceOf(Result.class);
         applyWrite(SET_B, 60_000_010);
@@ -158,7 +162,6 @@ class ResentWriteTest {
             completion.run();
         };
 
-        assertThat(stalled.call(createBatch(SET_A, 10))).isInstanceOf(Unprepared.class);
         assertThat(stalled.call(createBatch(SET_A, 11))).isInstanceOf(Result.class);
         assertThat(readValues()).containsExactly("a");
     }
@@ -246,7 +249,7 @@ class ResentWriteTest {
         stalled.call(createBatch(id, 11));
 
         List<String> values = readValues();
-        KnownBug.expectFailure("W2", () -> assertThat(values).containsExactly("b"));
+        assertThat(values).containsExactly("b");
     }
 
     @Test
@@ -317,7 +320,10 @@ class ResentWriteTest {
 
         for (long timestamp : new long[] {10, 12}) {
             assertThat(send(stalled, "TRUNCATE ks.t", timestamp))
-                    .isInstanceOf(driverName.equals(JAVA) ? ReadTimeout.class : Unprepared.class);
+                    .isInstanceOf(
+                            driverName.equals(GOCQL)
+                                    ? Unprepared.class
+                                    : timestamp == 10 ? ReadTimeout.class : WriteTimeout.class);
             assertThat(readValues()).containsExactly("b");
         }
         assertThat(send(stalled, "TRUNCATE ks.t", 30))
@@ -582,7 +588,7 @@ class ResentWriteTest {
     }
 
     @Test
-    void retryOfAWriteThatWasPreparedTwiceGetsUnprepared() throws IOException {
+    void retryOfAWriteThatWasPreparedTwiceNeverGetsUnprepared() throws IOException {
         connectDriver(JAVA);
         prepareStatement(stalled, SET_A);
         byte[] id = prepareStatement(stalled, SET_A);
@@ -594,7 +600,7 @@ class ResentWriteTest {
         applyPreparedWrite(healthy, SET_A, 31);
         applyWrite(SET_B, 40);
 
-        assertThat(stalled.call(new Execute(id, createOptions(50)))).isInstanceOf(Unprepared.class);
+        assertThat(stalled.call(new Execute(id, createOptions(50)))).isInstanceOf(Result.class);
     }
 
     @Test
@@ -604,9 +610,9 @@ class ResentWriteTest {
         closeStalledConnection();
         stalled = openConnection(1, JAVA, "client");
         applyPreparedWrite(healthy, SET_A, 10);
-        applyWrite(SET_B, 20);
 
         for (long timestamp = 1; timestamp <= 2; timestamp++) {
+            overwriteAsOtherClient();
             assertThat(stalled.call(new Execute(prepareStatement(stalled, SET_A), createOptions(timestamp))))
                     .isInstanceOf(Unprepared.class);
         }
@@ -686,7 +692,7 @@ class ResentWriteTest {
         assertThat(send(stalled, INCREMENT, 10)).isInstanceOf(Result.class);
         assertThat(send(stalled, INCREMENT, 11)).isInstanceOf(Result.class);
 
-        applyWrite(INCREMENT, 10);
+        assertThat(sendWithDefaultRetry(healthy, INCREMENT, 10)).isInstanceOf(Result.class);
 
         assertThat(readCounter()).isEqualTo(3);
     }
@@ -696,7 +702,7 @@ class ResentWriteTest {
         createCounter();
         applyWrite(INCREMENT, 10);
         applyWrite(INCREMENT, 11);
-        assertThat(send(stalled, INCREMENT, 10)).isInstanceOf(Result.class);
+        assertThat(sendWithDefaultRetry(stalled, INCREMENT, 10)).isInstanceOf(Result.class);
         applyWrite(INCREMENT, 12);
         closeStalledConnection();
 
@@ -715,7 +721,7 @@ class ResentWriteTest {
         send(healthy, INCREMENT, 10);
 
         long count = readCounter();
-        KnownBug.expectFailure("W64", () -> assertThat(count).isEqualTo(2));
+        assertThat(count).isEqualTo(2);
     }
 
     private void createCounter() throws IOException {
@@ -795,23 +801,17 @@ class ResentWriteTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {0, -1_000_000})
-    void timestampsThatDoNotAdvanceAreRefusedAtMostOnce(int step) throws IOException {
-        assertThat(countRefusalsOfAlternatingWrites(step)).isEqualTo(step == 0 ? 0 : 1);
-    }
-
-    @Test
-    void slowlyFallingTimestampsAreRefusedAtMostOnce() throws IOException {
-        int refusalCount = countRefusalsOfAlternatingWrites(-1);
-
-        KnownBug.expectFailure("U28", () -> assertThat(refusalCount).isLessThanOrEqualTo(1));
+    @ValueSource(ints = {0, -1, -1_000_000})
+    void timestampsThatDoNotAdvanceAreNotRefused(int step) throws IOException {
+        assertThat(countRefusalsOfAlternatingWrites(step)).isZero();
     }
 
     private int countRefusalsOfAlternatingWrites(int step) throws IOException {
         connectDriver(JAVA);
         int refusalCount = 0;
         for (int index = 0; index < 20; index++) {
-            if (send(healthy, index % 2 == 0 ? SET_A : SET_B, 1000 + (long) step * index) instanceof Result) {
+            if (sendWithDefaultRetry(healthy, index % 2 == 0 ? SET_A : SET_B, 1000 + (long) step * index)
+                    instanceof Result) {
                 assertThat(readValues()).containsExactly(index % 2 == 0 ? "a" : "b");
             } else {
                 refusalCount++;
@@ -828,7 +828,9 @@ class ResentWriteTest {
         applyWrite(SET_B, 20);
         closeStalledConnection();
 
-        assertThat(send(healthy, statement, 30_000_000)).isInstanceOf(WriteTimeout.class);
+        assertThat(send(healthy, statement, 30_000_000))
+                .as("an error that the driver does not retry after a resend")
+                .isInstanceOf(ReadTimeout.class);
         assertThat(readValues()).containsExactly("b");
         applyWrite(statement, 60_000_000);
     }
@@ -929,7 +931,7 @@ class ResentWriteTest {
             ids.add(prepareStatement(stalled, statement));
             applyPreparedWrite(healthy, statement, index);
         }
-        applyWrite(SET_B, 20);
+        overwriteAsOtherClient();
 
         List<Message> responses = new ArrayList<>();
         for (byte[] id : ids) {
@@ -941,7 +943,7 @@ class ResentWriteTest {
 
         cluster.monotonicOffsetMicros.addAndGet(3_000_000);
         applyPreparedWrite(healthy, SET_A, 50);
-        applyWrite(SET_B, 60);
+        overwriteAsOtherClient();
         assertThat(stalled.call(new Execute(idOfSetA, createOptions(70))))
                 .as("after the driver has abandoned those writes")
                 .isInstanceOf(Unprepared.class);
@@ -971,7 +973,8 @@ class ResentWriteTest {
         applyWrite(SET_B, 40);
 
         assertThat(healthy.call(new Execute(prepareStatement(healthy, SET_A), createOptions(30))))
-                .isInstanceOf(WriteTimeout.class);
+                .as("an error that the driver does not retry after a resend")
+                .isInstanceOf(ReadTimeout.class);
     }
 
     @Test
@@ -999,9 +1002,9 @@ class ResentWriteTest {
         assertThat(stalled.call(createBatch(id, 10))).isInstanceOf(Unprepared.class);
         applyWrite(SET_B, 20);
 
-        Message response = stalled.call(createBatch(prepareStatement(stalled, SET_A), 30));
+        Message response = callWithDefaultRetry(stalled, createBatch(prepareStatement(stalled, SET_A), 30));
 
-        KnownBug.expectFailure("U32", () -> assertThat(response).isInstanceOf(Result.class));
+        assertThat(response).isInstanceOf(Result.class);
     }
 
     @Test
@@ -1024,7 +1027,7 @@ class ResentWriteTest {
         send(healthy, SET_A, 30_000_000);
 
         List<String> values = readValues();
-        KnownBug.expectFailure("W2", () -> assertThat(values).containsExactly("b"));
+        assertThat(values).containsExactly("b");
     }
 
     @Test
@@ -1040,37 +1043,42 @@ class ResentWriteTest {
 
     @ParameterizedTest
     @ValueSource(strings = {SET_A, "DELETE FROM ks.t WHERE k = 1"})
-    void repeatedBatchOfGocqlIsResentOnASlowNetwork(String statement) throws IOException {
+    void repeatedBatchOfGocqlAppliesOnASlowNetwork(String statement) throws IOException {
         startSlowNetworkAfterBatch(statement, ROUND_MICROS);
 
-        assertThat(stalled.call(createBatch(statement, 2 * ROUND_MICROS))).isInstanceOf(Unprepared.class);
-        assertThat(stalled.call(createBatch(statement, 5 * ROUND_MICROS))).isInstanceOf(Result.class);
+        assertThat(stalled.call(createBatch(statement, 2 * ROUND_MICROS))).isInstanceOf(Result.class);
         assertThat(readValues()).doesNotContain("b");
     }
 
     @Test
-    void batchOfGocqlThatStallsBetweenItsRoundsIsNotResent() throws IOException {
-        startSlowNetworkAfterBatch(SET_A, 10 * ROUND_MICROS);
+    void batchOfGocqlThatStallsInsideItsCoordinatorUndoesNothing() throws IOException {
+        startSlowNetworkAfterBatch(SET_A, 0);
+        applyWrite(SET_B, 2 * ROUND_MICROS + 1);
+        cluster.interceptor = (operation, _) -> {
+            cluster.monotonicOffsetMicros.addAndGet(500_000);
+            operation.run();
+        };
 
-        assertThat(stalled.call(createBatch(SET_A, 2 * ROUND_MICROS))).isInstanceOf(ReadTimeout.class);
+        assertThat(stalled.call(createBatch(SET_A, 2 * ROUND_MICROS))).isInstanceOf(WriteTimeout.class);
+        assertThat(readValues()).containsExactly("b");
     }
 
     @Test
     void speculativeBatchOfGocqlIsNotResentOnASlowNetwork() throws IOException {
         startSlowNetworkAfterBatch(SET_A, ROUND_MICROS);
-        // Its first round commits together with the earlier batch.
-        cluster.monotonicOffsetMicros.set(0);
+        applyWrite(SET_B, 11);
 
-        assertThat(stalled.call(createBatch(SET_A, 10))).isInstanceOf(ReadTimeout.class);
+        assertThat(stalled.call(createBatch(SET_A, 10))).isInstanceOf(WriteTimeout.class);
+        assertThat(readValues()).containsExactly("b");
     }
 
     @Test
-    void batchOfGocqlWithASlowClockIsResentOnASlowNetwork() throws IOException {
+    void batchOfGocqlWithASlowClockAppliesOnASlowNetwork() throws IOException {
         startSlowNetworkAfterBatch(SET_A, ROUND_MICROS);
 
         Message response = stalled.call(createBatch(SET_A, -ROUND_MICROS));
 
-        KnownBug.expectFailure("U49", () -> assertThat(response).isInstanceOf(Unprepared.class));
+        KnownBug.expectFailure("U49", () -> assertThat(response).isInstanceOf(Result.class));
     }
 
     /** Runs {@code statement} with the timestamp 0, overwrites its row, and advances both clocks by two rounds. */
@@ -1090,31 +1098,27 @@ class ResentWriteTest {
 
     @ParameterizedTest
     @ValueSource(longs = {9, 10, 11})
-    void repeatedConditionIsNotReportedAsFailedWhileACopyThatWonSinceItsCheckIsUnanswered(long timestamp)
-            throws Exception {
+    void repeatedConditionIsNotReportedAsFailedWhileACopyThatWonIsUnanswered(long timestamp) throws Exception {
         connectDriver(GOCQL);
         String statement = SET_A + " IF v != 'a'";
         assertThat(send(stalled, statement, 1)).isInstanceOf(Result.class);
         applyWrite(SET_B, 2);
-        Runnable checkRequest = sendWithoutResult(healthy, statement, timestamp);
         runWithoutResponse(statement);
 
-        checkRequest.run();
-
-        assertThat(healthy.receive().message).isInstanceOf(WriteTimeout.class);
+        assertThat(send(healthy, statement, timestamp)).isInstanceOf(WriteTimeout.class);
         assertThat(readValues()).containsExactly("a");
     }
 
     @Test
-    void repeatedConditionFailsOnceTheWriteThatWonSinceItsCheckIsAnswered() throws Exception {
+    void repeatedConditionFailsOnceTheWriteThatWonIsAnswered() throws Exception {
         connectDriver(JAVA);
         String statement = SET_A + " IF v != 'a'";
         assertThat(send(stalled, statement, 1)).isInstanceOf(Result.class);
         applyWrite(SET_B, 2);
-        Runnable checkRequest = sendWithoutResult(healthy, statement, 11);
-        assertThat(send(stalled, statement, 10)).isInstanceOf(Result.class);
+        Runnable winnerDelivery = sendWithoutResult(stalled, statement, 10);
+        sendWithoutResult(healthy, statement, 11).run();
 
-        checkRequest.run();
+        winnerDelivery.run();
 
         assertThat(((Rows) healthy.receive().message)
                         .getData()
@@ -1229,6 +1233,7 @@ class ResentWriteTest {
     @Test
     void responseIsPendingUntilItIsFlushed() throws Exception {
         connectDriver(JAVA);
+        cluster.featureLevel = FeatureLevel.PREVIOUS;
         Runnable delivery = sendWithoutResult(stalled, SET_A, 10);
         WriteOrigin origin = cluster.lastWriteOrigin.get();
         TestCluster.TestNode node = cluster.nodes.get(1);
@@ -1255,6 +1260,84 @@ class ResentWriteTest {
 
         stalled.call(new Execute(id, createOptions(11)));
 
+        assertThat(readValues()).containsExactly("b");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 0", "0, 1", "1, 1", "1, 2"})
+    void copyUndoesNothingInAnyPhaseOfTheUpgrade(int firstPhase, int copyPhase) throws IOException {
+        connectDriver(NODE);
+        long nowMicros = cluster.clusterMicros.getAsLong();
+        List<FeatureLevel> phases = List.of(
+                FeatureLevel.PREVIOUS,
+                new FeatureLevel(FeatureLevel.RELEASE_0_7, nowMicros),
+                new FeatureLevel(FeatureLevel.RELEASE_0_7, nowMicros - 3_600_000_000L));
+        cluster.featureLevel = phases.get(firstPhase);
+        applyWrite(SET_A, 10);
+        applyWrite(SET_B, 20);
+        cluster.featureLevel = phases.get(copyPhase);
+
+        assertThat(send(stalled, SET_A, 10)).isInstanceOf(WriteTimeout.class);
+        assertThat(readValues()).containsExactly("b");
+    }
+
+    @Test
+    void repeatedWriteOfJavaNeedsNoRetryOnceTheStreamIdOfTheEarlierOneIsReused() throws IOException {
+        connectDriver(JAVA);
+        long startMicros = cluster.clusterMicros.getAsLong();
+        cluster.clusterMicros = () -> startMicros;
+        applyWrite(SET_A, startMicros);
+        applyWrite(SET_B, startMicros + 1);
+
+        assertThat(send(stalled, SET_A, startMicros + 2)).isInstanceOf(Result.class);
+        assertThat(readValues()).containsExactly("a");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {JAVA, GOCQL})
+    void repeatedLockTakesOneTransaction(String driverName) throws IOException {
+        connectDriver(driverName);
+        AtomicLong transactionCount = new AtomicLong();
+        cluster.resultInterceptor = delivery -> {
+            transactionCount.incrementAndGet();
+            delivery.run();
+        };
+        for (int index = 0; index < 12; index++) {
+            String statement = index % 2 == 0
+                    ? "INSERT INTO ks.t (k) VALUES (1) IF NOT EXISTS"
+                    : "DELETE FROM ks.t WHERE k = 1 IF EXISTS";
+            // The timestamps outrun the clock, so that a slow test machine makes no write late.
+            long timestamp = cluster.clusterMicros.getAsLong() + (index + 1) * ROUND_MICROS;
+
+            assertThat(isApplied(send(index % 3 == 0 ? healthy : stalled, statement, timestamp)))
+                    .isTrue();
+        }
+
+        assertThat(transactionCount).hasValue(12);
+    }
+
+    @Test
+    void abandonedCopyUndoesNoWriteWithARequestId() throws IOException {
+        connectDriver(GOCQL);
+        long startMicros = cluster.clusterMicros.getAsLong() + ROUND_MICROS;
+        applyWrite(SET_A, startMicros);
+        applyWrite("UPDATE ks.t USING REQUEST_ID " + Uuids.timeBased() + " SET v = 'b' WHERE k = 1", startMicros + 2);
+
+        assertThat(send(stalled, SET_A, startMicros + 1)).isInstanceOf(Unprepared.class);
+        assertThat(readValues()).containsExactly("b");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {100, 1200})
+    void lateCopyUndoesNothingAfterManyWritesToItsPartition(int writeCount) throws IOException {
+        connectDriver(NODE);
+        long startMicros = cluster.clusterMicros.getAsLong() - 10_000;
+        applyWrite(SET_A, startMicros);
+        for (int index = 0; index < writeCount; index++) {
+            applyWrite(SET_B, cluster.clusterMicros.getAsLong() + index);
+        }
+
+        assertThat(send(stalled, SET_A, startMicros)).isInstanceOfAny(ReadTimeout.class, WriteTimeout.class);
         assertThat(readValues()).containsExactly("b");
     }
 
@@ -1309,6 +1392,26 @@ class ResentWriteTest {
 
     private static Message send(RawClient client, String statement, long timestamp) throws IOException {
         return client.call(new Query(statement, createOptions(timestamp)));
+    }
+
+    private void overwriteAsOtherClient() throws IOException {
+        try (RawClient other = openConnection(2, JAVA, UUID.randomUUID().toString())) {
+            assertThat(send(other, SET_B, 1)).isInstanceOf(Result.class);
+        }
+        // The read acknowledges the earlier responses of its connection.
+        assertThat(readValues()).containsExactly("b");
+    }
+
+    private static Message sendWithDefaultRetry(RawClient client, String statement, long timestamp) throws IOException {
+        return callWithDefaultRetry(client, new Query(statement, createOptions(timestamp)));
+    }
+
+    /** Retries as the default policies do after a first attempt. */
+    private static Message callWithDefaultRetry(RawClient client, Message request) throws IOException {
+        Message response = client.call(request);
+        boolean isRetried = response instanceof ReadTimeout
+                || (response instanceof WriteTimeout timeout && timeout.writeType.equals("BATCH_LOG"));
+        return isRetried ? client.call(request) : response;
     }
 
     private static byte[] prepareStatement(RawClient client, String statement) throws IOException {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.datastax.oss.protocol.internal.ProtocolConstants;
 import com.datastax.oss.protocol.internal.request.Execute;
 import com.datastax.oss.protocol.internal.request.Prepare;
+import com.datastax.oss.protocol.internal.request.Startup;
 import com.datastax.oss.protocol.internal.request.query.QueryOptions;
 import com.datastax.oss.protocol.internal.response.result.Prepared;
 import com.sun.management.ThreadMXBean;
@@ -34,7 +35,8 @@ class StatementAllocationTest {
     @BeforeAll
     static void startCluster() throws IOException {
         cluster = new TestCluster(1, TestCluster.DEFAULT_LIMITS);
-        client = RawClient.start(cluster.nodes.getFirst().address);
+        client = new RawClient(cluster.nodes.getFirst().address);
+        client.call(new Startup(Map.of("DRIVER_NAME", "Apache Cassandra Java Driver", "CLIENT_ID", "client")));
         client.createTestTable();
         client.query(
                 "CREATE TABLE ks.items (player bigint, item int, version int, payload blob, PRIMARY KEY (player, item))");
@@ -54,8 +56,8 @@ class StatementAllocationTest {
     @CsvSource(delimiter = '|', textBlock = """
         SELECT item, payload FROM ks.items WHERE player = ? AND item = ?               | 8 4       | 1850
         SELECT item, payload FROM ks.items WHERE player = ? AND item >= 0 LIMIT 20     | 8         | 3900
-        UPDATE ks.items SET payload = ? WHERE player = ? AND item = ?                  | 200 8 4   | 7500
-        UPDATE ks.items SET payload = ? WHERE player = ? AND item = ? IF version = ?   | 200 8 4 4 | 7200
+        UPDATE ks.items SET payload = ? WHERE player = ? AND item = ?                  | 200 8 4   | 4500
+        UPDATE ks.items SET payload = ? WHERE player = ? AND item = ? IF version = ?   | 200 8 4 4 | 5050
         """)
     void staysWithinItsBudget(String cql, String valueLengths, long maxBytes) throws IOException {
         byte[] frames = encodeFrames(cql, valueLengths);
@@ -110,10 +112,21 @@ class StatementAllocationTest {
 
     private static void runRounds(byte[] frames) throws IOException {
         for (int round = 0; round < ROUND_COUNT; round++) {
+            makeWritesDistinct(frames);
             client.send(frames);
             for (int index = 0; index < PIPELINE_DEPTH; index++) {
                 assertThat(client.receive().message.opcode).isEqualTo(ProtocolConstants.Opcode.RESULT);
             }
+        }
+    }
+
+    /** Gives each frame with a payload its own value and the current timestamp, which ends the frame. */
+    private static void makeWritesDistinct(byte[] frames) {
+        int frameLength = frames.length / PIPELINE_DEPTH;
+        for (int end = frameLength; frameLength > 200 && end <= frames.length; end += frameLength) {
+            ByteBuffer.wrap(frames)
+                    .putLong(end - frameLength / 2, System.nanoTime())
+                    .putLong(end - Long.BYTES, System.currentTimeMillis() * 1000);
         }
     }
 

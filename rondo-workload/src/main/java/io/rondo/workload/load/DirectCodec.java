@@ -20,6 +20,7 @@ import com.datastax.oss.protocol.internal.ProtocolConstants.FrameFlag;
 import com.datastax.oss.protocol.internal.ProtocolConstants.Opcode;
 import com.datastax.oss.protocol.internal.ProtocolConstants.QueryFlag;
 import com.datastax.oss.protocol.internal.ProtocolConstants.ResultKind;
+import com.datastax.oss.protocol.internal.response.error.ReadTimeout;
 import com.datastax.oss.protocol.internal.response.result.ColumnSpec;
 import com.datastax.oss.protocol.internal.response.result.RowsMetadata;
 import io.netty.buffer.ByteBuf;
@@ -108,6 +109,7 @@ final class DirectCodec {
         return error.code == ErrorCode.UNPREPARED
                         || error.code == ErrorCode.IS_BOOTSTRAPPING
                         || error.code == ErrorCode.UNAVAILABLE
+                        || (error instanceof ReadTimeout timeout && timeout.received >= timeout.blockFor)
                 ? new NotExecutedException(error.message)
                 : Conversions.toThrowable(node, error, context);
     }
