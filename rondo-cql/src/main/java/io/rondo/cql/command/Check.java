@@ -1,102 +1,57 @@
 package io.rondo.cql.command;
 
-import io.rondo.cql.row.Cell;
 import io.rondo.cql.row.StoredRow;
 import io.rondo.cql.syntax.Relation.Operator;
-import io.rondo.cql.type.DataType;
-import io.rondo.cql.type.NanValues;
-import io.rondo.cql.type.SetType;
 import io.rondo.protocol.bytes.ByteReader;
-import io.rondo.protocol.bytes.ByteView;
 import io.rondo.protocol.bytes.ByteWriter;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
- * One conjunct of the condition of a {@link WriteCommand}.
+ * One conjunct of the conditions of a write or batch. It holds only if {@code condition} is true.
  *
- * @param operands the candidates of IN; a single operand for every other operator
- * @param mutationCount the number of mutations of the command after which {@code subject} is read. Release 0.4.0 knows only 0.
+ * @param mutationCount the number of mutations after which the subject of a {@linkplain #isPlain plain} condition is read
  */
-public record Check(
-        int statementIndex, ColumnReference subject, Operator operator, List<Operand> operands, int mutationCount) {
+public record Check(int statementIndex, Operand condition, int mutationCount) {
     private static final int HAS_MUTATION_COUNT = 0x80;
 
-    /** Indexed by encoded value, which must not depend on the declaration order of the syntax tree's enum. */
-    private static final List<Operator> OPERATORS = List.of(
-            Operator.EQUAL,
-            Operator.NOT_EQUAL,
-            Operator.LESS,
-            Operator.LESS_OR_EQUAL,
-            Operator.GREATER,
-            Operator.GREATER_OR_EQUAL,
-            Operator.IN,
-            Operator.CONTAINS,
-            Operator.CONTAINS_KEY,
-            Operator.IS_NULL,
-            Operator.IS_NOT_NULL);
+    /** In the position of the operator: the subject before it is unused, and the condition follows. */
+    private static final int COMPUTED_CONDITION = 0x7F;
 
-    public Check(int statementIndex, ColumnReference subject, Operator operator, List<Operand> operands) {
-        this(statementIndex, subject, operator, operands, 0);
+    public Check(
+            int statementIndex, ColumnReference subject, Operator operator, List<Operand> operands, int mutationCount) {
+        this(statementIndex, new ValueTest(subject, subject.getValueType(), operator, operands, true), mutationCount);
     }
 
-    public static Check ofPresence(int statementIndex, ColumnReference subject, boolean isPresent) {
-        return new Check(
-                statementIndex, subject, isPresent ? Operator.IS_NOT_NULL : Operator.IS_NULL, List.of(Operand.NULL));
+    public static Check ofPresence(int statementIndex, Operand subject, boolean isPresent) {
+        return new Check(statementIndex, ValueTest.ofPresence(subject, isPresent), 0);
     }
 
-    /** @param subjectRow a state of the row of {@link #subject} */
+    /** Whether a program with this check needs no {@link ProgramLogic}. */
+    public boolean isPlain() {
+        return condition instanceof ValueTest test && test.isNullComparable() && test.hasPlainOperands();
+    }
+
+    /** The subject of a plain check. */
+    ColumnReference subject() {
+        return (ColumnReference) ((ValueTest) condition).subject();
+    }
+
+    /** Tests a plain check on {@code subjectRow}, a state of the row of {@link #subject}. */
     boolean test(StoredRow subjectRow, InitialRows rows) {
-        if (operator == Operator.IS_NULL || operator == Operator.IS_NOT_NULL) {
-            return subject.isPresent(subjectRow, rows) == (operator == Operator.IS_NOT_NULL);
-        }
-        if (operator == Operator.CONTAINS || operator == Operator.CONTAINS_KEY) {
-            ByteView expected = operands.getFirst().getValue(rows);
-            return expected != null && containsElement(subject.getCells(subjectRow, rows), expected, rows);
-        }
-        DataType type = subject.getValueType();
-        ByteView actual = subject.getValue(subjectRow, rows);
-        for (int index = 0; index < operands.size(); index++) {
-            ByteView expected = operands.get(index).getValue(rows);
-            if (compareValues(type, actual, operator, expected, rows)) {
-                return true;
-            }
-        }
-        return false;
-    }
-
-    private static boolean compareValues(
-            DataType type,
-            @Nullable ByteView actual,
-            Operator operator,
-            @Nullable ByteView expected,
-            InitialRows rows) {
-        if (actual != null && expected != null) {
-            rows.getSteps().addComparison(type, actual, expected);
-            if (rows.isNanGreatest() && actual.compareUnsigned(expected) != 0 && NanValues.mayContainNan(type)) {
-                return Comparison.test(
-                        type,
-                        ByteView.of(NanValues.canonicalizeNan(type, actual.toArray())),
-                        operator,
-                        ByteView.of(NanValues.canonicalizeNan(type, expected.toArray())));
-            }
-        }
-        return Comparison.test(type, actual, operator, expected);
-    }
-
-    private boolean containsElement(List<Cell> cells, ByteView expected, InitialRows rows) {
-        DataType type = subject.getValueType();
-        return (operator == Operator.CONTAINS_KEY || type instanceof SetType)
-                ? ElementCells.findElement(type, cells, expected, rows.getSteps()) != null
-                : cells.stream()
-                        .anyMatch(cell -> compareValues(
-                                type.getSubtypes().getLast(), cell.getValue(), Operator.EQUAL, expected, rows));
+        return Connective.isTrue(((ValueTest) condition).testSubject(subjectRow, rows));
     }
 
     void write(ByteWriter writer) {
-        subject.write(writer.writeVarint(statementIndex));
-        writer.writeByte(OPERATORS.indexOf(operator) | (mutationCount == 0 ? 0 : HAS_MUTATION_COUNT))
-                .writeList(operands, (output, operand) -> operand.write(output));
+        writer.writeVarint(statementIndex);
+        if (!isPlain()) {
+            ColumnReference.ofRow(0).writeFields(writer);
+            condition.write(writer.writeByte(COMPUTED_CONDITION));
+            return;
+        }
+        ValueTest test = (ValueTest) condition;
+        subject().writeFields(writer);
+        writer.writeByte(ValueTest.OPERATORS.indexOf(test.operator()) | (mutationCount == 0 ? 0 : HAS_MUTATION_COUNT));
+        Operand.writeAll(test.operands(), writer);
         if (mutationCount > 0) {
             writer.writeVarint(mutationCount);
         }
@@ -106,10 +61,13 @@ public record Check(
         int statementIndex = reader.readVarint();
         ColumnReference subject = ColumnReference.read(reader);
         int code = reader.readByte();
+        if (code == COMPUTED_CONDITION) {
+            return new Check(statementIndex, Operand.read(reader), 0);
+        }
         return new Check(
                 statementIndex,
                 subject,
-                OPERATORS.get(code & ~HAS_MUTATION_COUNT),
+                ValueTest.OPERATORS.get(code & ~HAS_MUTATION_COUNT),
                 reader.readList(Operand::read),
                 (code & HAS_MUTATION_COUNT) == 0 ? 0 : reader.readVarint());
     }

@@ -59,10 +59,10 @@ final class ColumnEditor {
     }
 
     /** @throws io.rondo.cql.CqlException if {@code operation} is undefined for the current cells */
-    void applyOperation(Operation operation, long timestampMicros, int updateTtlSeconds) {
+    void applyOperation(Operation operation, long timestampMicros, Mutation.Update update) {
         columnId = operation.columnId();
-        writeMicros = Timestamp.toClusterMicros(timestampMicros);
-        ttlSeconds = columnId == Cell.EXACT_CLUSTERING ? 0 : updateTtlSeconds;
+        writeMicros = Timestamp.toClusterMicros(timestampMicros) - update.ageMicros();
+        ttlSeconds = columnId == Cell.EXACT_CLUSTERING ? 0 : update.ttlSeconds();
         DataType type = operation.type();
         Kind kind = operation.kind();
         Operand operand = operation.operand();

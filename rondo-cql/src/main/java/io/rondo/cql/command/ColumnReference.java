@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * @param columnId {@link Cell#ROW_MARKER} refers to the row itself: an empty value if it exists, otherwise null
  * @param key if not null, selects one of the {@link Elements} of the column
  */
-public record ColumnReference(int rowIndex, int columnId, DataType columnType, byte @Nullable [] key) {
+public record ColumnReference(int rowIndex, int columnId, DataType columnType, byte @Nullable [] key)
+        implements Operand.OfColumn {
     /** The steps of finding a column in a row. */
     static final int LOOKUP_STEPS = 16;
 
@@ -34,9 +35,8 @@ public record ColumnReference(int rowIndex, int columnId, DataType columnType, b
         return key == null ? columnType : Elements.getValueType(columnType, key);
     }
 
-    /** The value in {@code row}, which is a state of the row at {@link #rowIndex}. */
-    @Nullable
-    ByteView getValue(StoredRow row, InitialRows rows) {
+    @Override
+    public @Nullable ByteView getValue(StoredRow row, InitialRows rows) {
         StepCounter steps = rows.getSteps();
         steps.addSteps(LOOKUP_STEPS);
         if (columnId == Cell.ROW_MARKER) {
@@ -59,6 +59,11 @@ public record ColumnReference(int rowIndex, int columnId, DataType columnType, b
         return (key == null && columnType.isMultiCell()) ? row.findCell(columnId) != null : getValue(row, rows) != null;
     }
 
+    @Override
+    public List<Cell> getCells(DataType type, InitialRows rows) {
+        return getCells(rows.getRow(rowIndex), rows);
+    }
+
     /** The {@link ElementCells} of {@link #getValue}. */
     List<Cell> getCells(StoredRow row, InitialRows rows) {
         rows.getSteps().addSteps(LOOKUP_STEPS);
@@ -79,7 +84,12 @@ public record ColumnReference(int rowIndex, int columnId, DataType columnType, b
         return cells.subList(0, endIndex);
     }
 
-    void write(ByteWriter writer) {
+    @Override
+    public void write(ByteWriter writer) {
+        writeFields(Tag.COLUMN_REFERENCE.writeTo(writer));
+    }
+
+    void writeFields(ByteWriter writer) {
         TypeCodec.write(columnType, writer.writeVarint(rowIndex).writeVarint(columnId - Cell.ROW_MARKER));
         writer.writeNullableBytes(key);
     }

@@ -1,7 +1,10 @@
 package io.rondo.cql.command;
 
+import static java.util.Objects.requireNonNull;
+
 import io.rondo.cql.priority.Costs;
 import io.rondo.cql.row.Cell;
+import io.rondo.cql.row.Limits;
 import io.rondo.cql.row.StoredRow;
 import io.rondo.protocol.api.Workspace;
 import io.rondo.protocol.ring.ClockGaps;
@@ -28,6 +31,7 @@ final class InitialRows {
     /** Further rows keep no decoded cells. */
     private static final int MAX_POOLED_ROWS = 128;
 
+    private static final int MAX_COMPUTED_BYTES = 2 * Limits.MAX_REQUEST_BYTES;
     private static final int MAX_CACHED_VALUES = 1024;
     private static final int MAX_CACHED_ELEMENTS = 1 << 21;
 
@@ -45,13 +49,16 @@ final class InitialRows {
     private int loadedRowCount;
     private int cachedElementCount;
     private boolean isNanGreatest;
+    private long computedBytes;
+    private @Nullable ProgramResolver resolver;
 
     void open(List<RowTarget> newTargets, Workspace workspace, long newTimestampMicros) {
         targets = newTargets;
         timestampMicros = newTimestampMicros;
         clockGaps = workspace.getClockGaps();
         for (int index = 0; index < targets.size(); index++) {
-            byte[] encoded = workspace.get(targets.get(index).key());
+            RowTarget target = targets.get(index);
+            byte[] encoded = target.locator() == null ? workspace.get(target.key()) : null;
             if (encoded != null) {
                 StoredRow.checkFormat(encoded);
             }
@@ -67,6 +74,48 @@ final class InitialRows {
 
     void setNanGreatest(boolean isGreatest) {
         isNanGreatest = isGreatest;
+    }
+
+    void setResolver(ProgramResolver newResolver) {
+        resolver = newResolver;
+        targets = new ArrayList<>(targets);
+    }
+
+    ProgramResolver getResolver() {
+        return requireNonNull(resolver);
+    }
+
+    /** Supplies the row that the locator of the target at {@code rowIndex} selects. */
+    void setLocatedRow(int rowIndex, byte[] key, byte @Nullable [] encoded) {
+        targets.set(rowIndex, targets.get(rowIndex).withLocatedKey(key));
+        encodedRows.set(rowIndex, encoded);
+    }
+
+    /** Those of the program, with the keys that have been located. */
+    List<RowTarget> getTargets() {
+        return targets;
+    }
+
+    RowTarget getTarget(int rowIndex) {
+        return targets.get(rowIndex);
+    }
+
+    long getTimestampMicros() {
+        return timestampMicros;
+    }
+
+    ClockGaps getClockGaps() {
+        return clockGaps;
+    }
+
+    long getComputedBytes() {
+        return computedBytes;
+    }
+
+    /** Counts values that the evaluation holds, or with a negative {@code byteCount} releases them. */
+    void addComputedBytes(long byteCount) {
+        computedBytes += byteCount;
+        Limits.check("size in bytes of the values that the request computes", computedBytes, MAX_COMPUTED_BYTES);
     }
 
     StepCounter getSteps() {
@@ -114,6 +163,8 @@ final class InitialRows {
             rowPool.get(index).clear();
         }
         loadedRowCount = 0;
+        computedBytes = 0;
+        resolver = null;
         targets = List.of();
         encodedRows.clear();
         rows.clear();
@@ -134,11 +185,16 @@ final class InitialRows {
             rowsByTarget.put(target, row);
         }
         storedRowNanos += encoded == null ? 0 : Costs.estimateRewrite(row.getCellCount(), encoded.length);
-        loadStepCount += row.getStoredCellCount();
+        if (resolver == null) {
+            loadStepCount += row.getStoredCellCount();
+        } else {
+            // An evaluation that reads on demand may be repeated, so the limit on its input does not bound its loads.
+            steps.addSteps(row.getStoredCellCount());
+        }
         return row;
     }
 
-    private void clearFrozenValues() {
+    void clearFrozenValues() {
         cellsByFrozenValue.clear();
         cachedElementCount = 0;
     }

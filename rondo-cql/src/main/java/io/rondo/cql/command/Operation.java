@@ -16,11 +16,23 @@ import org.jspecify.annotations.Nullable;
  * A change to one column of a row.
  *
  * @param key for {@link Kind#SET_ELEMENT}, which of the column's {@link Elements} to set
+ * @param computedKey replaces {@code key} if that depends on stored values
  */
-public record Operation(Kind kind, int columnId, DataType type, byte @Nullable [] key, Operand operand) {
+public record Operation(
+        Kind kind,
+        int columnId,
+        DataType type,
+        byte @Nullable [] key,
+        Operand operand,
+        @Nullable Operand computedKey) {
     static final String NULL_OPERAND_ERROR = "Arithmetic on a null value; nothing was applied";
 
     private static final Kind[] KINDS = Kind.values();
+    private static final int HAS_COMPUTED_KEY = 0x40;
+
+    public Operation(Kind kind, int columnId, DataType type, byte @Nullable [] key, Operand operand) {
+        this(kind, columnId, type, key, operand, null);
+    }
 
     /** Encoded by ordinal. With a null operand, the first two delete. */
     public enum Kind {
@@ -72,21 +84,24 @@ public record Operation(Kind kind, int columnId, DataType type, byte @Nullable [
     }
 
     void write(ByteWriter writer) {
-        writer.writeByte(kind.ordinal()).writeVarint(columnId - Cell.EXACT_CLUSTERING);
+        writer.writeByte(kind.ordinal() | (computedKey == null ? 0 : HAS_COMPUTED_KEY))
+                .writeVarint(columnId - Cell.EXACT_CLUSTERING);
         TypeCodec.write(type, writer);
-        if (kind == Kind.SET_ELEMENT) {
+        if (computedKey != null) {
+            computedKey.write(writer);
+        } else if (kind == Kind.SET_ELEMENT) {
             writer.writeBytes(requireNonNull(key));
         }
         operand.write(writer);
     }
 
     static Operation read(ByteReader reader) {
-        Kind kind = KINDS[reader.readByte()];
-        return new Operation(
-                kind,
-                reader.readVarint() + Cell.EXACT_CLUSTERING,
-                TypeCodec.read(reader),
-                kind == Kind.SET_ELEMENT ? reader.readBytes() : null,
-                Operand.read(reader));
+        int code = reader.readByte();
+        Kind kind = KINDS[code & ~HAS_COMPUTED_KEY];
+        int columnId = reader.readVarint() + Cell.EXACT_CLUSTERING;
+        DataType type = TypeCodec.read(reader);
+        Operand computedKey = (code & HAS_COMPUTED_KEY) == 0 ? null : Operand.read(reader);
+        byte[] key = kind == Kind.SET_ELEMENT && computedKey == null ? reader.readBytes() : null;
+        return new Operation(kind, columnId, type, key, Operand.read(reader), computedKey);
     }
 }

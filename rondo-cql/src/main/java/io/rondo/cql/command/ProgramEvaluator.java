@@ -33,6 +33,8 @@ final class ProgramEvaluator {
     /** Set only by an evaluation that succeeds. */
     private List<Write> writes = List.of();
 
+    private List<byte @Nullable []> returnedValues = List.of();
+
     private ProgramEvaluator() {}
 
     /**
@@ -82,6 +84,10 @@ final class ProgramEvaluator {
 
     private byte[] evaluate(WriteProgram program, Workspace workspace, long timestampMicros) {
         initialRows.open(program.rows(), workspace, timestampMicros);
+        ProgramLogic logic = program.logic();
+        if (logic != null) {
+            return evaluateLogic(program, logic, workspace, timestampMicros);
+        }
         Check failedCheck = scheduleChecks(program);
         int checkedActionCount = schedule.getActionCount();
         if (failedCheck == null) {
@@ -96,6 +102,29 @@ final class ProgramEvaluator {
         byte[] result = program.alwaysReturnsRows()
                 ? encodeRows(program, Status.APPLIED, 0, workspace, timestampMicros)
                 : CommandResult.encodeStatus(Status.APPLIED);
+        writes = staged.getWrites();
+        return result;
+    }
+
+    private byte[] evaluateLogic(WriteProgram program, ProgramLogic logic, Workspace workspace, long timestampMicros) {
+        ProgramResolver resolver = new ProgramResolver(program, logic, initialRows, schedule, workspace);
+        initialRows.setResolver(resolver);
+        initialRows.getSteps().setLimit(resolver.computeStepLimit());
+        resolver.loadLetRows();
+        returnedValues = resolver.evaluateReturnedValues();
+        Check failedCheck = resolver.findFailedCheck();
+        if (failedCheck != null) {
+            return encodeRows(program, Status.NOT_APPLIED, failedCheck.statementIndex(), workspace, timestampMicros);
+        }
+        int branchIndex = resolver.scheduleBranch();
+        if (!workspace.lacksRows()) {
+            initialRows.getSteps().setLimit(StepCounter.MAX_STEPS);
+        }
+        staged.runSchedule(schedule, timestampMicros);
+        Status status = logic.isApplied(branchIndex) ? Status.APPLIED : Status.NOT_APPLIED;
+        byte[] result = branchIndex > 0 || program.alwaysReturnsRows()
+                ? encodeRows(program, status, branchIndex, workspace, timestampMicros)
+                : CommandResult.encodeStatus(status);
         writes = staged.getWrites();
         return result;
     }
@@ -131,6 +160,9 @@ final class ProgramEvaluator {
                 }
             }
         }
+        if (!returnedValues.isEmpty()) {
+            returnedRows.addAll(returnedValues);
+        }
         ByteWriter writer = CommandResult.encodeRows(status, failedStatement, returnedRows);
         ReadCommand selection = program.selection();
         boolean isComplete = selection.spans().isEmpty() || selection.writeResult(workspace, timestampMicros, writer);
@@ -161,6 +193,7 @@ final class ProgramEvaluator {
     }
 
     private void clear() {
+        returnedValues = List.of();
         writes = List.of();
         encoder.clear();
         staged.clear();

@@ -21,7 +21,7 @@ final class RowSchedule {
         int getColumnId();
     }
 
-    record Change(int order, Operation operation, int ttlSeconds) implements Action {
+    record Change(int order, Operation operation, Mutation.Update update) implements Action {
         @Override
         public int getColumnId() {
             return operation.columnId();
@@ -44,6 +44,8 @@ final class RowSchedule {
 
     static final int NO_ROW = -1;
 
+    private static final RowActions DELETED_ROW = new RowActions(NO_ROW, List.of());
+
     private final NavigableMap<byte[], RowActions> writtenRows = new TreeMap<>(Keys.ORDER);
     private final List<RowActions> discardedRows = new ArrayList<>();
     private final List<Write.DeleteInterval> deletedIntervals = new ArrayList<>();
@@ -60,22 +62,33 @@ final class RowSchedule {
     /** Adds the mutations of {@code program} before {@code endIndex} that have not been added yet. */
     void addMutations(WriteProgram program, int endIndex) {
         while (mutationCount < endIndex) {
-            switch (program.mutations().get(mutationCount++)) {
-                case Mutation.Update update -> {
-                    List<Action> actions = getActions(program, update.rowIndex());
-                    for (int index = 0; index < update.operations().size(); index++) {
-                        actions.add(
-                                new Change(actionCount++, update.operations().get(index), update.ttlSeconds()));
-                    }
-                }
-                case Mutation.Delete delete -> addDelete(delete.start(), delete.end());
-            }
+            addMutation(program.rows(), program.mutations().get(mutationCount++));
         }
+    }
+
+    /** Adds {@code mutation}, whose row index refers to {@code targets}. */
+    void addMutation(List<RowTarget> targets, Mutation mutation) {
+        switch (mutation) {
+            case Mutation.Update update -> {
+                List<Action> actions = getActions(targets, update.rowIndex());
+                for (int index = 0; index < update.operations().size(); index++) {
+                    actions.add(new Change(actionCount++, update.operations().get(index), update));
+                }
+            }
+            case Mutation.Delete delete -> addDelete(delete.start(), delete.end());
+        }
+    }
+
+    /** The actions since the last deletion of the row at {@code key}, or null if no mutation has affected it. */
+    @Nullable
+    RowActions findRow(byte[] key) {
+        RowActions row = writtenRows.get(key);
+        return row == null && findDeletedInterval(key) != null ? DELETED_ROW : row;
     }
 
     void addCheck(WriteProgram program, Check check) {
         addMutations(program, check.mutationCount());
-        getActions(program, check.subject().rowIndex()).add(new Condition(actionCount++, check));
+        getActions(program.rows(), check.subject().rowIndex()).add(new Condition(actionCount++, check));
     }
 
     int getActionCount() {
@@ -106,8 +119,8 @@ final class RowSchedule {
         actionCount = 0;
     }
 
-    private List<Action> getActions(WriteProgram program, int rowIndex) {
-        byte[] key = program.rows().get(rowIndex).key();
+    private List<Action> getActions(List<RowTarget> targets, int rowIndex) {
+        byte[] key = targets.get(rowIndex).key();
         RowActions row = writtenRows.get(key);
         if (row == null) {
             row = new RowActions(

@@ -159,9 +159,9 @@ final class StagedWrites {
         for (int index = startIndex; index < endIndex && actions.get(index).order() < failedOrder; index++) {
             rows.getSteps().addSteps(ACTION_STEPS);
             switch (actions.get(index)) {
-                case Change(int order, Operation operation, int ttlSeconds) -> {
+                case Change(int order, Operation operation, Mutation.Update update) -> {
                     try {
-                        column.applyOperation(operation, timestampMicros, ttlSeconds);
+                        column.applyOperation(operation, timestampMicros, update);
                     } catch (CqlException e) {
                         setFailure(order, null, e);
                     }

@@ -15,9 +15,10 @@ final class StepCounter {
 
     /** Ends the whole evaluation, unlike the error of an operation, which an earlier one in another row may precede. */
     static final class LimitExceededException extends RuntimeException {
-        private LimitExceededException() {
+        private LimitExceededException(long maxStepCount) {
             super(
-                    "The evaluation of the request exceeds the limit of " + MAX_STEPS + " steps; nothing was applied",
+                    "The evaluation of the request exceeds the limit of " + maxStepCount
+                            + " steps; nothing was applied",
                     null,
                     false,
                     false);
@@ -36,6 +37,10 @@ final class StepCounter {
         maxStepCount = newMaxStepCount;
     }
 
+    void setLimit(long newMaxStepCount) {
+        maxStepCount = newMaxStepCount;
+    }
+
     long getStepCount() {
         return stepCount;
     }
@@ -44,12 +49,17 @@ final class StepCounter {
     void addSteps(long count) {
         stepCount += count;
         if (stepCount > maxStepCount) {
-            throw new LimitExceededException();
+            throw new LimitExceededException(maxStepCount);
         }
     }
 
     void addCopy(long byteCount) {
         addSteps(byteCount / COPIED_BYTES_PER_STEP);
+    }
+
+    /** Encoding or decoding a key, whose parts may be decimals. */
+    void addKey(int byteCount) {
+        addSteps(16 + 2L * byteCount);
     }
 
     void addMove(int cellCount) {
@@ -84,7 +94,7 @@ final class StepCounter {
         return Math.min(Math.abs((long) decimal.getInt(0)), 4096);
     }
 
-    private boolean containsDecimal(DataType type) {
+    boolean containsDecimal(DataType type) {
         addSteps(1);
         for (DataType subtype : type.getSubtypes()) {
             if (containsDecimal(subtype)) {

@@ -43,7 +43,11 @@ public final class WriteCommand implements Command {
         this.encoded = encoded;
         reads = new ArrayList<>(program.rows().size() + tokens.length);
         for (RowTarget row : program.rows()) {
-            reads.add(Span.ofKey(row.key()));
+            RowLocator locator = row.locator();
+            Span span = locator == null ? Span.ofKey(row.key()) : locator.findPrefetchedSpan(row.key());
+            if (span != null) {
+                reads.add(span);
+            }
         }
         Span.sortAndDeduplicate(reads);
         if (guard != null) {
@@ -122,9 +126,15 @@ public final class WriteCommand implements Command {
     }
 
     @Override
+    public boolean readsOnDemand() {
+        return program.logic() != null && program.selection().spans().stream().noneMatch(Span::hasLimit);
+    }
+
+    @Override
     public boolean startsTtl() {
         return program.mutations().stream()
-                .anyMatch(mutation -> mutation instanceof Mutation.Update update && update.ttlSeconds() > 0);
+                .anyMatch(mutation -> mutation instanceof Mutation.Update update
+                        && (update.ttlSeconds() > 0 || update.computedTtl() != null));
     }
 
     @Override

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  *     attempt. It is not encoded.
  * @param resultContext what a resend needs to format the returned rows as the first attempt did. Replicas only store it. Null
  *     without a request ID, and until every node runs release 0.6.0.
+ * @param logic null unless the program computes with stored values or has several branches
  */
 public record WriteProgram(
         List<RowTarget> rows,
@@ -28,13 +29,16 @@ public record WriteProgram(
         boolean alwaysReturnsRows,
         ReadCommand selection,
         @Nullable CqlException bindError,
-        byte @Nullable [] resultContext) {
+        byte @Nullable [] resultContext,
+        @Nullable ProgramLogic logic) {
     private static final int ALWAYS_RETURNS_ROWS = 1;
     private static final int HAS_RESULT_CONTEXT = 2;
+    private static final int HAS_LOGIC = 0x40;
 
     /** A program that only fails with {@code error}. */
     public static WriteProgram ofBindError(CqlException error) {
-        return new WriteProgram(List.of(), List.of(), List.of(), new int[0], false, ReadCommand.EMPTY, error, null);
+        return new WriteProgram(
+                List.of(), List.of(), List.of(), new int[0], false, ReadCommand.EMPTY, error, null, null);
     }
 
     /** A program on {@code token} that writes nothing, and ends in {@link Operation#NULL_OPERAND_ERROR} in every release. */
@@ -49,12 +53,13 @@ public record WriteProgram(
                 false,
                 ReadCommand.EMPTY,
                 null,
+                null,
                 null);
     }
 
     public WriteProgram withResultContext(byte[] context) {
         return new WriteProgram(
-                rows, checks, mutations, returnedColumnIds, alwaysReturnsRows, selection, bindError, context);
+                rows, checks, mutations, returnedColumnIds, alwaysReturnsRows, selection, bindError, context, logic);
     }
 
     /** The most bytes that {@link #resultContext} adds to the encoding. The client does not choose them, so no limit counts them. */
@@ -72,10 +77,14 @@ public record WriteProgram(
                 .writeList(checks, (output, check) -> check.write(output))
                 .writeList(mutations, (output, mutation) -> mutation.write(output));
         Commands.writeIds(returnedColumnIds, writer);
-        selection.write(writer.writeByte(
-                (alwaysReturnsRows ? ALWAYS_RETURNS_ROWS : 0) | (resultContext == null ? 0 : HAS_RESULT_CONTEXT)));
+        selection.write(writer.writeByte((alwaysReturnsRows ? ALWAYS_RETURNS_ROWS : 0)
+                | (resultContext == null ? 0 : HAS_RESULT_CONTEXT)
+                | (logic == null ? 0 : HAS_LOGIC)));
         if (resultContext != null) {
             writer.writeBytes(resultContext);
+        }
+        if (logic != null) {
+            logic.write(writer);
         }
     }
 
@@ -93,6 +102,7 @@ public record WriteProgram(
                 (flags & ALWAYS_RETURNS_ROWS) != 0,
                 ReadCommand.read(reader),
                 null,
-                (flags & HAS_RESULT_CONTEXT) == 0 ? null : reader.readBytes());
+                (flags & HAS_RESULT_CONTEXT) == 0 ? null : reader.readBytes(),
+                (flags & HAS_LOGIC) == 0 ? null : ProgramLogic.read(reader));
     }
 }

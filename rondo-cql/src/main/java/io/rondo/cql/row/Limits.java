@@ -32,7 +32,20 @@ public final class Limits {
 
     public static final int MAX_TTL_SECONDS = 20 * 365 * 24 * 60 * 60;
 
+    /** The rows of one request that are read by a computed key or by {@code LET ... LIMIT 1}. */
+    public static final int MAX_LOCATED_ROWS = 128;
+
+    /** The stored size of those rows, and of the expired rows that precede them. */
+    public static final int MAX_LOCATED_BYTES = 32 << 20;
+
     private Limits() {}
+
+    public static int checkTtl(long seconds) {
+        if (seconds < 0 || seconds > MAX_TTL_SECONDS) {
+            throw invalid("A TTL must be from 0 to " + MAX_TTL_SECONDS + " seconds, got " + seconds);
+        }
+        return (int) seconds;
+    }
 
     /** Refuses the request if {@code actual} exceeds {@code limit}. */
     public static void check(String quantity, long actual, int limit) {

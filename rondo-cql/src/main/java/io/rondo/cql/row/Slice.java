@@ -75,6 +75,13 @@ public record Slice(byte[] start, byte @Nullable [] end) {
         return Keys.ORDER.compare(start, suffix) <= 0 && Keys.ORDER.compare(suffix, getExclusiveEnd()) < 0;
     }
 
+    /** This slice with its start or its end moved to {@code boundary}. The result may be empty. */
+    public Slice cutAt(Slice boundary, boolean movesStart, boolean includesBoundary) {
+        return movesStart
+                ? new Slice(includesBoundary ? boundary.start : boundary.getExclusiveEnd(), end)
+                : new Slice(start, includesBoundary ? boundary.end : boundary.start);
+    }
+
     /** The rows in both slices, or null if there are none. */
     public @Nullable Slice intersect(Slice other) {
         if (end == null) {

@@ -133,7 +133,7 @@ final class Lets {
             throw invalid("Cannot use %s of type %s for %s of type %s"
                     .formatted(reference.path().name(), reference.path().type(), name, type));
         }
-        return bindings -> new Operand(null, reference.bind(bindings));
+        return bindings -> reference.bind(bindings);
     }
 
     void bind(Bindings bindings, ProgramBuilder program, boolean areReturned) {

@@ -4,26 +4,34 @@ import static java.util.Objects.requireNonNull;
 
 import io.rondo.cql.CqlException;
 import io.rondo.cql.bytes.ThreadCache;
+import io.rondo.cql.bytes.Writers;
 import io.rondo.cql.command.Check;
 import io.rondo.cql.command.ColumnReference;
 import io.rondo.cql.command.Mutation;
 import io.rondo.cql.command.Operand;
 import io.rondo.cql.command.Operation;
+import io.rondo.cql.command.ProgramLogic;
 import io.rondo.cql.command.ReadCommand;
+import io.rondo.cql.command.RowLocator;
 import io.rondo.cql.command.RowTarget;
+import io.rondo.cql.command.ValueTest;
 import io.rondo.cql.command.WriteProgram;
 import io.rondo.cql.plan.Execution;
 import io.rondo.cql.row.Limits;
+import io.rondo.cql.row.Partition;
 import io.rondo.cql.row.Slice;
 import io.rondo.cql.row.TableLayout;
 import io.rondo.cql.term.Bindings;
+import io.rondo.cql.type.Values;
 import io.rondo.protocol.bytes.ByteView;
+import io.rondo.protocol.bytes.ByteWriter;
 import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Span;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Collects the parts of a {@link WriteProgram} while the statements of a request are bound to their values. */
@@ -39,6 +47,11 @@ final class ProgramBuilder implements Bindings.ErrorCollector {
     private final List<RowTarget> rows = new ArrayList<>();
     private final List<Check> checks = new ArrayList<>();
     private final List<Mutation> mutations = new ArrayList<>();
+    private final List<ProgramLogic.Branch> branches = new ArrayList<>();
+    private final List<Operand> returnedValues = new ArrayList<>();
+    private int letRowCount;
+    private int locatedRowCount;
+    private boolean needsLogic;
     private ReadCommand selection = ReadCommand.EMPTY;
     private @Nullable CqlException firstError;
 
@@ -78,10 +91,23 @@ final class ProgramBuilder implements Bindings.ErrorCollector {
         return rows.size() - 1;
     }
 
+    /** Adds the row of {@code partition} that {@code locator} selects, and returns its index. */
+    int addRow(TableLayout layout, Partition partition, RowLocator locator) {
+        Limits.check("number of rows that computed keys and LIMIT 1 read", ++locatedRowCount, Limits.MAX_LOCATED_ROWS);
+        addComputedPart(locator::write);
+        int rowIndex = addRow(layout, partition.prefix(), false);
+        rows.set(rowIndex, new RowTarget(partition.prefix(), layout.droppedColumnIds(), false, locator));
+        return rowIndex;
+    }
+
     void addCheck(Check check) {
-        addPart(countBytes(check.subject()));
-        for (int index = 0; index < check.operands().size(); index++) {
-            addPart(countBytes(check.operands().get(index)));
+        if (check.condition() instanceof ValueTest test && check.isPlain()) {
+            addOperand(test.subject(), 0);
+            for (int index = 0; index < test.operands().size(); index++) {
+                addOperand(test.operands().get(index), 0);
+            }
+        } else {
+            addComputedPart(check.condition()::write);
         }
         checks.add(check);
     }
@@ -108,20 +134,52 @@ final class ProgramBuilder implements Bindings.ErrorCollector {
     }
 
     void addUpdate(int rowIndex, int ttlSeconds, List<Operation> operations) {
+        addUpdate(rowIndex, ttlSeconds, null, operations);
+    }
+
+    void addUpdate(int rowIndex, int ttlSeconds, @Nullable Operand computedTtl, List<Operation> operations) {
+        if (computedTtl != null) {
+            addComputedPart(computedTtl::write);
+        }
         for (int index = 0; index < operations.size(); index++) {
             Operation operation = operations.get(index);
-            addPart(2
-                    + operation.type().countComponents()
-                    + getLength(operation.key())
-                    + countBytes(operation.operand()));
+            addOperand(operation.operand(), 2 + operation.type().countComponents() + getLength(operation.key()));
+            Operand computedKey = operation.computedKey();
+            if (computedKey != null) {
+                addComputedPart(computedKey::write);
+            }
         }
-        addMutation(new Mutation.Update(rowIndex, ttlSeconds, operations));
+        addMutation(new Mutation.Update(rowIndex, ttlSeconds, operations, computedTtl, 0));
     }
 
     void addDelete(Span span) {
         addToken(span.getFirstToken());
         addPart(span.start().length + getLength(span.end()));
         addMutation(new Mutation.Delete(span.start(), span.end()));
+    }
+
+    void addDelete(Partition partition, RowLocator locator) {
+        Span span = partition.getSpan(Slice.ALL_ROWS);
+        addToken(partition.token());
+        addPart(2L * span.start().length);
+        addComputedPart(locator::write);
+        addMutation(new Mutation.Delete(span.start(), span.end(), locator));
+    }
+
+    /** Declares the rows so far as those of LET clauses. */
+    void finishLets() {
+        letRowCount = rows.size();
+    }
+
+    /** Makes the mutations since the last branch depend on {@code condition}. */
+    void finishBranch(Operand condition) {
+        addComputedPart(condition::write);
+        branches.add(new ProgramLogic.Branch(condition, mutations.size()));
+    }
+
+    void addReturnedValue(Operand value) {
+        addComputedPart(value::write);
+        returnedValues.add(value);
     }
 
     void setSelection(List<Span> spans) {
@@ -145,6 +203,7 @@ final class ProgramBuilder implements Bindings.ErrorCollector {
         if (firstError != null && tokens.isEmpty()) {
             throw firstError;
         }
+        ProgramLogic logic = needsLogic ? buildLogic() : null;
         WriteProgram program = new WriteProgram(
                 drain(rows),
                 drain(checks),
@@ -153,7 +212,11 @@ final class ProgramBuilder implements Bindings.ErrorCollector {
                 alwaysReturnsRows,
                 selection,
                 firstError,
-                null);
+                null,
+                logic);
+        letRowCount = 0;
+        locatedRowCount = 0;
+        needsLogic = false;
         firstError = null;
         execution = null;
         encodedBytes = 0;
@@ -162,6 +225,13 @@ final class ProgramBuilder implements Bindings.ErrorCollector {
         selection = ReadCommand.EMPTY;
         CACHE.release(this);
         return program;
+    }
+
+    private ProgramLogic buildLogic() {
+        if (branches.isEmpty()) {
+            finishBranch(Operand.of(Values.ofBoolean(true)));
+        }
+        return new ProgramLogic(letRowCount, drain(branches), drain(returnedValues));
     }
 
     private static <T> List<T> drain(List<T> elements) {
@@ -181,10 +251,23 @@ final class ProgramBuilder implements Bindings.ErrorCollector {
         }
     }
 
-    private static long countBytes(Operand operand) {
+    /** Counts {@code operand} and {@code otherBytes} as one part. */
+    private void addOperand(Operand operand, long otherBytes) {
         ColumnReference reference = operand.reference();
         ByteView constant = operand.constant();
-        return 2 + (reference != null ? countBytes(reference) : constant == null ? 0 : constant.getLength());
+        addPart(otherBytes
+                + 2
+                + (reference != null ? countBytes(reference) : constant == null ? 0 : constant.getLength()));
+        if (operand.isComputed()) {
+            addComputedPart(operand::write);
+        }
+    }
+
+    private void addComputedPart(Consumer<ByteWriter> encoder) {
+        needsLogic = true;
+        ByteWriter writer = Writers.create(64);
+        encoder.accept(writer);
+        addPart(writer.getLength());
     }
 
     private static long countBytes(ColumnReference reference) {

@@ -271,7 +271,7 @@ public final class TransactionPlan extends CommandPlan {
             conditions.add((bindings, program) -> {
                 Operand operand = right.apply(bindings);
                 program.addCheck(Check.ofPresence(0, requireNonNull(operand.reference()), true));
-                program.addCheck(new Check(0, left.bind(bindings), operator, List.of(operand)));
+                program.addCheck(new Check(0, left.bind(bindings), operator, List.of(operand), 0));
             });
         } else if (!testsNull) {
             RightOperands right = RightOperands.compile(compiler, relation, path.name(), path.type());
@@ -281,7 +281,7 @@ public final class TransactionPlan extends CommandPlan {
                     bindings.reportIfAbsent(value, "a comparison; use IS NULL");
                     operands.add(Operand.of(value));
                 }
-                program.addCheck(new Check(0, left.bind(bindings), operator, operands));
+                program.addCheck(new Check(0, left.bind(bindings), operator, operands, 0));
             });
         }
     }

@@ -80,6 +80,7 @@ final class ProgramGenerator {
                 random.nextInt(5) == 0,
                 new ReadCommand(spans),
                 null,
+                null,
                 null);
     }
 
@@ -180,7 +181,7 @@ final class ProgramGenerator {
         for (int attempt = 0; attempt < 5; attempt++) {
             ColumnReference reference = generateReference();
             if (reference.getValueType().freeze().equals(type.freeze())) {
-                return new Operand(null, reference);
+                return reference;
             }
         }
         return Operand.of(generateNullableValue(type));

@@ -52,6 +52,11 @@ public interface Command {
         return false;
     }
 
+    /** Whether each of {@link #getReads} that has a limit is read by {@link Workspace#scanOnDemand}, so that it can follow other writes. */
+    default boolean readsOnDemand() {
+        return false;
+    }
+
     /** Whether {@link #execute} may write a cell with a TTL. Such a command waits until cluster time is settled. */
     default boolean startsTtl() {
         return false;

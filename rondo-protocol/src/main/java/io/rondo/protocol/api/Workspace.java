@@ -16,6 +16,19 @@ public interface Workspace {
     /** Reads {@code span}, which is one of the command's declared reads. */
     Page scan(Span span);
 
+    /**
+     * Reads {@code span}, which lies between the bounds of one of the command's declared reads, but may exceed its limits. It must
+     * precede the command's first write. If the rows are not loaded, the page is incomplete, and {@link #lacksRows} becomes true.
+     */
+    default Page scanOnDemand(Span span) {
+        return scan(span);
+    }
+
+    /** Whether the result and the writes of the command will be discarded, because it runs again once further rows are loaded. */
+    default boolean lacksRows() {
+        return false;
+    }
+
     void write(Write write);
 
     /**

@@ -1,0 +1,271 @@
+package io.rondo.cql.command;
+
+import static io.rondo.cql.CqlException.invalid;
+
+import io.rondo.cql.CqlException;
+import io.rondo.cql.bytes.Writers;
+import io.rondo.cql.command.RowSchedule.Change;
+import io.rondo.cql.command.RowSchedule.RowActions;
+import io.rondo.cql.row.Cell;
+import io.rondo.cql.row.Limits;
+import io.rondo.cql.row.RowEncoder;
+import io.rondo.cql.row.StoredRow;
+import io.rondo.cql.type.DataType;
+import io.rondo.cql.type.Elements;
+import io.rondo.cql.type.NanValues;
+import io.rondo.cql.type.OrderedEncoding;
+import io.rondo.protocol.api.Workspace;
+import io.rondo.protocol.bytes.ByteView;
+import io.rondo.protocol.bytes.ByteWriter;
+import io.rondo.protocol.ring.ClockGaps;
+import io.rondo.protocol.row.Span;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The first phase of a program that has a {@link ProgramLogic}. It chooses the branch, and computes the keys, TTLs and values of its
+ * mutations in order. The resulting {@link RowSchedule} runs like that of any other program.
+ */
+final class ProgramResolver {
+    /** A row with only one column, after {@code actionCount} actions on that row. */
+    private record ColumnState(StoredRow row, int actionCount, int byteCount) {}
+
+    private record ElementId(int columnId, ByteBuffer orderedKey) {}
+
+    private final WriteProgram program;
+    private final ProgramLogic logic;
+    private final InitialRows rows;
+    private final RowSchedule schedule;
+    private final RowFinder finder;
+    private final IdentityHashMap<RowActions, Map<Integer, ColumnState>> statesByRow = new IdentityHashMap<>(2);
+    private int nextMutationIndex;
+    private int ttlRoundingMicros;
+
+    ProgramResolver(
+            WriteProgram program, ProgramLogic logic, InitialRows rows, RowSchedule schedule, Workspace workspace) {
+        this.program = program;
+        this.logic = logic;
+        this.rows = rows;
+        this.schedule = schedule;
+        finder = new RowFinder(rows, workspace);
+    }
+
+    /** This phase may be repeated for each row that is read on demand, so those repetitions share the limit on steps. */
+    long computeStepLimit() {
+        int runCount = 1;
+        for (RowTarget target : program.rows()) {
+            runCount += target.locator() == null ? 0 : 1;
+        }
+        return StepCounter.MAX_STEPS / runCount;
+    }
+
+    /** A LET whose key depends on a missing value names no row. */
+    void loadLetRows() {
+        for (int index = 0; index < logic.letRowCount(); index++) {
+            RowLocator locator = program.rows().get(index).locator();
+            if (locator == null) {
+                continue;
+            }
+            List<byte[]> values = null;
+            try {
+                values = locator.evaluateValues(rows);
+            } catch (CqlException e) {
+                if (!e.getMessage().equals(Operation.NULL_OPERAND_ERROR)) {
+                    throw e;
+                }
+            }
+            finder.loadRow(index, locator, values);
+        }
+    }
+
+    List<byte @Nullable []> evaluateReturnedValues() {
+        List<byte @Nullable []> values = new ArrayList<>(logic.returnedValues().size());
+        logic.returnedValues().forEach(operand -> values.add(evaluateAndRetain(operand)));
+        return values;
+    }
+
+    @Nullable
+    Check findFailedCheck() {
+        for (Check check : program.checks()) {
+            boolean isTrue = check.mutationCount() == 0
+                    ? Connective.isTrue(check.condition().getValue(rows))
+                    : check.test(
+                            loadColumn(
+                                    check.subject().rowIndex(), check.subject().columnId(), check.mutationCount()),
+                            rows);
+            if (!isTrue) {
+                return check;
+            }
+        }
+        return null;
+    }
+
+    /** Schedules the first branch whose condition is true, and returns its index, or else the number of branches. */
+    int scheduleBranch() {
+        for (int index = 0; index < logic.branches().size(); index++) {
+            ProgramLogic.Branch branch = logic.branches().get(index);
+            if (Connective.isTrue(branch.condition().getValue(rows))) {
+                scheduleMutations(branch.endIndex());
+                return index;
+            }
+            nextMutationIndex = branch.endIndex();
+        }
+        return logic.branches().size();
+    }
+
+    /** A row that has column {@code columnId} of the row at {@code rowIndex} as it is after {@code mutationCount} mutations. */
+    StoredRow loadColumn(int rowIndex, int columnId, int mutationCount) {
+        scheduleMutations(mutationCount);
+        RowActions row = schedule.findRow(rows.getTarget(rowIndex).key());
+        if (row == null) {
+            return rows.getRow(rowIndex);
+        }
+        Map<Integer, ColumnState> states = statesByRow.computeIfAbsent(row, _ -> new HashMap<>());
+        ColumnState state = states.get(columnId);
+        if (state == null) {
+            state = new ColumnState(
+                    row.initialRowIndex() == RowSchedule.NO_ROW ? new StoredRow(0) : rows.getRow(rowIndex), 0, 0);
+        }
+        state = applyActions(state, row.actions(), columnId);
+        states.put(columnId, state);
+        return state.row();
+    }
+
+    /** Notes by how much the last call of {@code ttl} rounded up. Without a correction, each update that keeps a TTL would extend it. */
+    void setTtlRoundingMicros(int micros) {
+        ttlRoundingMicros = micros;
+    }
+
+    private ColumnState applyActions(ColumnState state, List<RowSchedule.Action> actions, int columnId) {
+        rows.getSteps().addMove(8 * (actions.size() - state.actionCount()));
+        ColumnEditor editor = null;
+        for (RowSchedule.Action action : actions.subList(state.actionCount(), actions.size())) {
+            if (action instanceof Change change && change.getColumnId() == columnId) {
+                if (editor == null) {
+                    editor = new ColumnEditor(rows);
+                    int startIndex = state.row().findFirstIndex(columnId, 0);
+                    editor.load(state.row(), startIndex, state.row().findFirstIndex(columnId + 1, startIndex));
+                }
+                editor.applyOperation(change.operation(), rows.getTimestampMicros(), change.update());
+            }
+        }
+        if (editor == null) {
+            return new ColumnState(state.row(), actions.size(), state.byteCount());
+        }
+        RowEncoder encoder = new RowEncoder();
+        editor.writeTo(encoder);
+        int byteCount = encoder.computeLength();
+        rows.addComputedBytes((long) byteCount - state.byteCount());
+        rows.getSteps().addCopy(byteCount);
+        rows.clearFrozenValues();
+        return new ColumnState(
+                new StoredRow(0).load(encoder.toArray(), Long.MIN_VALUE, ClockGaps.NONE, new int[0]),
+                actions.size(),
+                byteCount);
+    }
+
+    private void scheduleMutations(int endIndex) {
+        while (nextMutationIndex < endIndex) {
+            Mutation resolved = switch (program.mutations().get(nextMutationIndex++)) {
+                case Mutation.Update update -> resolveUpdate(update);
+                case Mutation.Delete delete -> resolveDelete(delete);
+            };
+            if (resolved != null) {
+                schedule.addMutation(rows.getTargets(), resolved);
+            }
+        }
+    }
+
+    private @Nullable Mutation resolveDelete(Mutation.Delete delete) {
+        RowLocator locator = delete.locator();
+        if (locator == null) {
+            return delete;
+        }
+        Span span = locator.findSpan(delete.start(), evaluateWrittenKey(locator));
+        return span == null ? null : new Mutation.Delete(span.start(), span.end());
+    }
+
+    private Mutation resolveUpdate(Mutation.Update update) {
+        List<Operation> operations = new ArrayList<>(update.operations().size() + 1);
+        RowLocator locator = program.rows().get(update.rowIndex()).locator();
+        if (locator != null) {
+            List<byte[]> values = evaluateWrittenKey(locator);
+            finder.loadRow(update.rowIndex(), locator, values);
+            if (locator.kind() == RowLocator.Kind.ROW_WITH_EXACT_CLUSTERING) {
+                operations.add(Operation.ofCell(
+                        Cell.EXACT_CLUSTERING,
+                        Writers.create(32)
+                                .writeList(values, ByteWriter::writeBytes)
+                                .toArray()));
+            }
+        }
+        Set<ElementId> assignedElements = new HashSet<>();
+        for (Operation operation : update.operations()) {
+            operations.add(resolveOperation(operation, assignedElements));
+        }
+        Operand computedTtl = update.computedTtl();
+        if (computedTtl == null) {
+            return new Mutation.Update(update.rowIndex(), update.ttlSeconds(), operations);
+        }
+        ttlRoundingMicros = 0;
+        ByteView ttl = computedTtl.getValue(rows);
+        int ttlSeconds = ttl == null ? 0 : Limits.checkTtl(ttl.toLong());
+        return new Mutation.Update(
+                update.rowIndex(), ttlSeconds, operations, null, ttlSeconds == 0 ? 0 : ttlRoundingMicros);
+    }
+
+    private Operation resolveOperation(Operation operation, Set<ElementId> assignedElements) {
+        DataType type = operation.type();
+        Operand operand = operation.operand();
+        Operand computedKey = operation.computedKey();
+        byte[] key = computedKey == null ? operation.key() : evaluateAndRetain(computedKey);
+        if (operation.kind() == Operation.Kind.SET_ELEMENT) {
+            if (key == null) {
+                throw invalid("The computed index or key of an element is null; nothing was applied");
+            }
+            DataType keyType = Elements.getKeyType(type);
+            Limits.checkValueSize(keyType, key);
+            rows.getSteps().addKey(key.length);
+            NanValues.checkSortKey(keyType, key);
+            ElementId element =
+                    new ElementId(operation.columnId(), ByteBuffer.wrap(OrderedEncoding.encode(keyType, key)));
+            // Both assignments start from the value before the statement, so a credit would replace a debit.
+            if (!assignedElements.add(element) && operand.isComputed()) {
+                throw invalid("One statement assigns the same element twice; nothing was applied");
+            }
+        }
+        if (operand.isComputed()) {
+            byte[] value = evaluateAndRetain(operand);
+            if (value != null) {
+                Limits.checkValueSize(key == null ? type : Elements.getValueType(type, key), value);
+            }
+            operand = Operand.of(value);
+        }
+        return new Operation(operation.kind(), operation.columnId(), type, key, operand);
+    }
+
+    private List<byte[]> evaluateWrittenKey(RowLocator locator) {
+        List<byte[]> values = locator.evaluateValues(rows);
+        if (values == null) {
+            throw invalid("A computed value of a clustering column is null; nothing was applied");
+        }
+        return values;
+    }
+
+    private byte @Nullable [] evaluateAndRetain(Operand operand) {
+        ByteView value = operand.getValue(rows);
+        if (value == null) {
+            return null;
+        }
+        rows.addComputedBytes(value.getLength());
+        rows.getSteps().addCopy(value.getLength());
+        return value.toArray();
+    }
+}
