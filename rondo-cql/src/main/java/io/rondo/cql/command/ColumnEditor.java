@@ -62,7 +62,9 @@ final class ColumnEditor {
     void applyOperation(Operation operation, long timestampMicros, Mutation.Update update) {
         columnId = operation.columnId();
         writeMicros = Timestamp.toClusterMicros(timestampMicros) - update.ageMicros();
-        ttlSeconds = columnId == Cell.EXACT_CLUSTERING ? 0 : update.ttlSeconds();
+        ttlSeconds = columnId == Cell.EXACT_CLUSTERING
+                ? 0
+                : rows.getClockGaps().computeStoredTtlSeconds(update.ttlSeconds(), timestampMicros);
         DataType type = operation.type();
         Kind kind = operation.kind();
         Operand operand = operation.operand();

@@ -85,7 +85,7 @@ public record ScalarFunction(Kind kind, List<DataType> argumentTypes, DataType r
         return OPERATORS.charAt(kind.ordinal());
     }
 
-    /** @param isChecked whether overflow is an error; otherwise numbers wrap around, as in Cassandra */
+    /** With {@code isChecked}, overflow is an error. Otherwise numbers wrap around, as in Cassandra */
     public byte @Nullable [] apply(List<byte @Nullable []> arguments, boolean isChecked) {
         if (kind == Kind.PACK) {
             return packParts(arguments);
@@ -141,7 +141,7 @@ public record ScalarFunction(Kind kind, List<DataType> argumentTypes, DataType r
         if (target.isString()) {
             return source != NativeType.BLOB && source != NativeType.DURATION && source != NativeType.TEXT;
         }
-        return target == NativeType.DATE || target == NativeType.TIMESTAMP
+        return (target == NativeType.DATE || target == NativeType.TIMESTAMP)
                 ? Instants.isInstant(source) || source == NativeType.BIGINT
                 : source == NativeType.TIMESTAMP && target == NativeType.BIGINT;
     }
