@@ -56,20 +56,32 @@ insert
 update : UPDATE name using? SET assignment (',' assignment)* WHERE relations condition? ;
 delete : DELETE expressions? FROM name using? WHERE relations condition? ;
 assignment : path operator=('=' | '+=' | '-=') expression ;
-condition : IF (EXISTS | relations) ;
+condition : IF (EXISTS | disjunction) ;
 using : USING usingOption (AND usingOption)* ;
 usingOption : option=(TTL | TIMESTAMP | REQUEST_ID) expression ;
 
 batch : BEGIN (UNLOGGED | COUNTER)? BATCH using? (modification ';'?)* APPLY BATCH ;
 
 transaction
-    : BEGIN TRANSACTION using? let* ((select | SELECT selectors) ';')?
-      (IF relations THEN (modification ';')* END IF | (modification ';')*)
+    : BEGIN TRANSACTION using? let* output*
+      (IF branch (ELSE IF branch)* (ELSE writes)? END IF ';'? | writes)
       COMMIT TRANSACTION
     ;
+output : (select | SELECT selectors) ';' ;
+
+branch : disjunction THEN writes ;
+
+writes : (modification ';')* ;
+
 let : LET identifier '=' '(' select ')' ';' ;
 
 relations : relation (AND relation)* ;
+
+disjunction : conjunction (OR conjunction)* ;
+
+conjunction : negation (AND negation)* ;
+
+negation : NOT? ('(' disjunction ')' | relation) ;
 relation
     : expression
       ( operator=('=' | '!=' | '<' | '<=' | '>' | '>=' | LIKE) expression
@@ -186,7 +198,7 @@ identifiers : identifier (',' identifier)* ;
 identifier
     : IDENTIFIER | QUOTED_IDENTIFIER | NUMERIC_TYPE | COPY
     | AGGREGATE | AGGREGATES | ALL | ANN | AS | BETWEEN | CAST | CHECK | CLUSTER | CLUSTERING | COMMIT | COMPACT | CONTAINS
-    | COUNTER | CUSTOM | DEFAULT | DISTINCT | END | EXISTS | FILTERING | FUNCTION | FUNCTIONS | GROUP | INTERNALS
+    | COUNTER | CUSTOM | DEFAULT | DISTINCT | ELSE | END | EXISTS | FILTERING | FUNCTION | FUNCTIONS | GROUP | INTERNALS
     | JSON | KEY | KEYSPACES | LET | LIKE | LIST | NOSUPERUSER | ONLY | PARTITION | PASSWORD | PER | PERMISSION
     | PERMISSIONS | REPLACE | REQUEST_ID | ROLE | ROLES | STATIC | STORAGE | SUPERUSER | TABLES | THEN | TIMESTAMP
     | TRANSACTION | TRIGGER | TTL | TYPE | TYPES | UNSET | USER | USERS | VALUES
@@ -228,6 +240,7 @@ DESC : 'desc' ;
 DESCRIBE : 'describe' ;
 DISTINCT : 'distinct' ;
 DROP : 'drop' ;
+ELSE : 'else' ;
 END : 'end' ;
 EXISTS : 'exists' ;
 FILTERING : 'filtering' ;

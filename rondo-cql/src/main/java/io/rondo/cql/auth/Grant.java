@@ -60,7 +60,7 @@ public record Grant(Permission permission, Resource resource) {
                 Stream.<Statement>concat(
                                 Stream.concat(
                                         transaction.lets().stream().map(DataStatement.Let::select),
-                                        Stream.ofNullable(transaction.select())),
+                                        transaction.selects().stream()),
                                 transaction.statements().stream())
                         .flatMap(part -> streamRequired(part, scope));
             case Statement.Truncate truncate -> Stream.of(onTable(Permission.MODIFY, truncate.table(), scope));

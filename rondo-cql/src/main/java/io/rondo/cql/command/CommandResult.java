@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * The result of a {@link WriteCommand} or {@link StatusCommand}. It is encoded as the ordinal of the status, and the
  * other fields if they are not empty; or as an error tag and a message.
  *
- * @param failedStatement the index of the statement whose condition failed first
+ * @param failedStatement the index of the statement whose condition failed first; or that of the {@link ProgramLogic.Branch} that ran, which is the number of branches if none did
  * @param rows for each {@link RowTarget#isReturned returned} row, its state before the command, or null if it is absent
  * @param selection the answer to {@link WriteProgram#selection}
  * @param context that of the command which read the rows, or null; see {@link WriteProgram#resultContext}

@@ -14,13 +14,14 @@ import java.util.List;
 public final class ProgramProperties implements CheckableWrite {
     private final WriteCommand command;
     private List<Span> deletedSpans = List.of();
-    private boolean isIdempotent = true;
+    private boolean isIdempotent;
     private boolean updatesCounter;
     private boolean replacesCells = true;
     private int cellsHash;
 
     public ProgramProperties(WriteCommand command) {
         this.command = command;
+        isIdempotent = command.getProgram().logic() == null;
         List<Mutation> mutations = command.getProgram().mutations();
         for (int index = 0; index < mutations.size(); index++) {
             switch (mutations.get(index)) {
@@ -73,7 +74,9 @@ public final class ProgramProperties implements CheckableWrite {
 
     @Override
     public boolean hasConditions() {
-        return !command.getProgram().checks().isEmpty();
+        ProgramLogic logic = command.getProgram().logic();
+        return !command.getProgram().checks().isEmpty()
+                || (logic != null && logic.branches().getFirst().condition().isComputed());
     }
 
     @Override

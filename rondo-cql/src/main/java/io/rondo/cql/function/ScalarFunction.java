@@ -6,7 +6,6 @@ import io.rondo.cql.bytes.Writers;
 import io.rondo.cql.type.CollectionType;
 import io.rondo.cql.type.CqlDuration;
 import io.rondo.cql.type.DataType;
-import io.rondo.cql.type.Elements;
 import io.rondo.cql.type.NativeType;
 import io.rondo.cql.type.Numbers;
 import io.rondo.cql.type.StructType;
@@ -40,8 +39,7 @@ public record ScalarFunction(Kind kind, List<DataType> argumentTypes, DataType r
         REINTERPRET,
         MIN_TIMEUUID,
         MAX_TIMEUUID,
-        /** See {@link Elements#find}. */
-        ELEMENT,
+
         COLLECTION_COUNT,
         MAP_KEYS,
         MAP_VALUES,
@@ -101,7 +99,7 @@ public record ScalarFunction(Kind kind, List<DataType> argumentTypes, DataType r
             case REINTERPRET -> resultType.normalize(first);
             case MIN_TIMEUUID -> Instants.getLowestUuid(Instants.toUnixMillis(type, first));
             case MAX_TIMEUUID -> Instants.getHighestUuid(Instants.toUnixMillis(type, first));
-            case ELEMENT -> Elements.find(type, first, last);
+
             case COLLECTION_COUNT -> Arrays.copyOf(first, Integer.BYTES);
             case MAP_KEYS, MAP_VALUES -> projectEntries(((CollectionType) type).unpack(first));
             default -> applyOperator(first, last, isChecked);

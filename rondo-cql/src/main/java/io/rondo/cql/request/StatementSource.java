@@ -26,7 +26,7 @@ record StatementSource(ParsedStatement parsed, @Nullable String keyspace) {
                 Stream.concat(
                         Stream.concat(
                                         transaction.lets().stream().map(DataStatement.Let::select),
-                                        Stream.ofNullable(transaction.select()))
+                                        transaction.selects().stream())
                                 .map(DataStatement.Select::table),
                         transaction.statements().stream().map(DataStatement.Modification::table));
             default -> Stream.of();

@@ -112,7 +112,7 @@ public record Query(
         return primaryKey.subList(0, length);
     }
 
-    private static boolean isReversed(DataStatement.Select select, TableLayout layout, WhereClause where) {
+    public static boolean isReversed(DataStatement.Select select, TableLayout layout, WhereClause where) {
         if (select.orderBy().isEmpty()) {
             return false;
         }

@@ -16,6 +16,7 @@ public final class SelectorNames {
     public static String getName(Expression expression) {
         return switch (expression) {
             case Expression.Identifier identifier -> identifier.name();
+            case Expression.Logical _ -> throw new IllegalArgumentException("A condition is not a selector");
             case Expression.Null _ -> "NULL";
             case Expression.Marker _ -> "?";
             case Expression.Literal literal ->

@@ -1,6 +1,7 @@
 package io.rondo.cql.syntax;
 
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A statement that reads or writes rows. */
@@ -77,20 +78,27 @@ public sealed interface DataStatement extends Statement {
     }
 
     /**
-     * {@code BEGIN TRANSACTION}. At most one of {@code select} and {@code references} is present.
-     *
-     * @param select {@code SELECT ... FROM table}
-     * @param references {@code SELECT item.owner, ...}
-     * @param conditions of the IF block around the writes; empty if there is none
+     * {@code BEGIN TRANSACTION}. Without an IF, it has one branch without conditions.
      */
-    record Transaction(
-            Using using,
-            List<Let> lets,
-            @Nullable Select select,
-            List<Selector> references,
-            List<Relation> conditions,
-            List<Modification> statements)
-            implements DataStatement {}
+    record Transaction(Using using, List<Let> lets, List<Output> outputs, List<Branch> branches)
+            implements DataStatement {
+        public List<Select> selects() {
+            return outputs.stream().map(Output::select).filter(Objects::nonNull).toList();
+        }
+
+        /** The writes of all branches. */
+        public List<Modification> statements() {
+            return branches.stream()
+                    .flatMap(branch -> branch.statements().stream())
+                    .toList();
+        }
+    }
+
+    /** A SELECT of a transaction: either {@code SELECT ... FROM table}, or {@code references} such as {@code item.owner}. */
+    record Output(@Nullable Select select, List<Selector> references) {}
+
+    /** The writes after IF, ELSE IF or ELSE. The last has no {@code conditions}. */
+    record Branch(List<Relation> conditions, List<Modification> statements) {}
 
     record Let(String name, Select select) {}
 }

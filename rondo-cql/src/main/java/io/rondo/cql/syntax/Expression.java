@@ -65,6 +65,45 @@ public sealed interface Expression {
     /** {@code target.name}: a field of a user-defined type, or a column of a LET. */
     record Field(Expression target, String name) implements Expression {}
 
+    /** A condition that is more than one relation. It appears only as the left side of {@link Relation#ofLogical}. */
+    record Logical(Connective connective, List<Relation> operands) implements Expression {
+        public enum Connective {
+            AND,
+            OR,
+            NOT
+        }
+    }
+
+    /** Whether a column or a LET appears in this expression. */
+    default boolean containsName() {
+        return switch (this) {
+            case Identifier _, Logical _ -> true;
+            case Literal _, Null _, Marker _ -> false;
+            case ListLiteral list -> containsName(list.elements());
+            case SetLiteral set -> containsName(set.elements());
+            case Tuple tuple -> containsName(tuple.elements());
+            case Call call -> containsName(call.arguments());
+            case MapLiteral map ->
+                map.entries().stream()
+                        .anyMatch(entry -> entry.value().containsName()
+                                || (!(entry.key() instanceof Identifier)
+                                        && entry.key().containsName()));
+            case Cast cast -> cast.operand().containsName();
+            case TypeHint hint -> hint.operand().containsName();
+            case Negation negation -> negation.operand().containsName();
+            case Arithmetic arithmetic ->
+                arithmetic.right().containsName() || arithmetic.left().containsName();
+            case Field field -> field.target().containsName();
+            case Element element ->
+                element.target().containsName() || element.key().containsName();
+            case Slice slice -> slice.target().containsName();
+        };
+    }
+
+    private static boolean containsName(List<Expression> expressions) {
+        return expressions.stream().anyMatch(Expression::containsName);
+    }
+
     /** {@code target[key]}. */
     record Element(Expression target, Expression key) implements Expression {}
 

@@ -5,6 +5,7 @@ import static io.rondo.cql.syntax.Identifiers.readName;
 
 import io.rondo.cql.CqlException;
 import io.rondo.cql.syntax.Expression.Literal;
+import io.rondo.cql.syntax.Expression.Logical.Connective;
 import io.rondo.cql.syntax.Relation.Operator;
 import java.util.ArrayList;
 import java.util.List;
@@ -38,6 +39,38 @@ final class ExpressionBuilder {
             context.relation().forEach(relation -> relations.addAll(buildRelation(relation)));
         }
         return relations;
+    }
+
+    /** The conjuncts of a condition. */
+    static List<Relation> buildConjuncts(CqlParser.@Nullable DisjunctionContext context) {
+        if (context == null) {
+            return List.of();
+        }
+        List<List<Relation>> alternatives = context.conjunction().stream()
+                .map(conjunction -> conjunction.negation().stream()
+                        .flatMap(negation -> buildNegation(negation).stream())
+                        .toList())
+                .toList();
+        return alternatives.size() == 1
+                ? alternatives.getFirst()
+                : List.of(Relation.ofLogical(
+                        Connective.OR,
+                        alternatives.stream()
+                                .map(ExpressionBuilder::joinConjuncts)
+                                .toList()));
+    }
+
+    private static List<Relation> buildNegation(CqlParser.NegationContext context) {
+        List<Relation> conjuncts = context.relation() == null
+                ? List.of(Relation.ofLogical(Connective.AND, buildConjuncts(context.disjunction())))
+                : buildRelation(context.relation());
+        return context.NOT() == null
+                ? conjuncts
+                : List.of(Relation.ofLogical(Connective.NOT, List.of(joinConjuncts(conjuncts))));
+    }
+
+    private static Relation joinConjuncts(List<Relation> conjuncts) {
+        return conjuncts.size() == 1 ? conjuncts.getFirst() : Relation.ofLogical(Connective.AND, conjuncts);
     }
 
     static TypeName buildType(CqlParser.TypeContext context) {

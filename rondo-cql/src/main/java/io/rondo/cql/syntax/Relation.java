@@ -1,5 +1,7 @@
 package io.rondo.cql.syntax;
 
+import java.util.List;
+
 /**
  * One conjunct of a WHERE or IF clause. {@code BETWEEN} becomes two relations.
  *
@@ -7,6 +9,13 @@ package io.rondo.cql.syntax;
  *     {@code IS [NOT] NULL}, {@link Expression.Null}
  */
 public record Relation(Expression left, Operator operator, Expression right) {
+    static Relation ofLogical(Expression.Logical.Connective connective, List<Relation> operands) {
+        return new Relation(
+                new Expression.Logical(connective, operands),
+                Operator.EQUAL,
+                new Expression.Literal(Expression.Literal.Kind.BOOLEAN, "true"));
+    }
+
     public enum Operator {
         EQUAL("="),
         NOT_EQUAL("!="),

@@ -13,6 +13,7 @@ import io.rondo.cql.syntax.DataStatement.Condition;
 import io.rondo.cql.syntax.DataStatement.Modification;
 import io.rondo.cql.syntax.DataStatement.Using;
 import io.rondo.cql.syntax.Statement.Describe;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -155,8 +156,8 @@ final class StatementBuilder {
             return Condition.NONE;
         }
         return new Condition(
-                context.relations() == null ? Condition.Kind.EXISTS : Condition.Kind.COLUMNS,
-                buildRelations(context.relations()));
+                context.disjunction() == null ? Condition.Kind.EXISTS : Condition.Kind.COLUMNS,
+                ExpressionBuilder.buildConjuncts(context.disjunction()));
     }
 
     private static Using buildUsing(CqlParser.@Nullable UsingContext context) {
@@ -183,15 +184,27 @@ final class StatementBuilder {
     }
 
     private static DataStatement.Transaction buildTransaction(CqlParser.TransactionContext context) {
+        List<DataStatement.Branch> branches = new ArrayList<>();
+        for (CqlParser.BranchContext branch : context.branch()) {
+            branches.add(new DataStatement.Branch(
+                    ExpressionBuilder.buildConjuncts(branch.disjunction()),
+                    buildModifications(branch.writes().modification())));
+        }
+        if (context.writes() != null) {
+            branches.add(new DataStatement.Branch(
+                    List.of(), buildModifications(context.writes().modification())));
+        }
         return new DataStatement.Transaction(
                 buildUsing(context.using()),
                 context.let().stream()
                         .map(let -> new DataStatement.Let(readIdentifier(let.identifier()), buildSelect(let.select())))
                         .toList(),
-                context.select() == null ? null : buildSelect(context.select()),
-                buildSelectors(context.selectors()),
-                buildRelations(context.relations()),
-                buildModifications(context.modification()));
+                context.output().stream()
+                        .map(output -> new DataStatement.Output(
+                                output.select() == null ? null : buildSelect(output.select()),
+                                buildSelectors(output.selectors())))
+                        .toList(),
+                branches);
     }
 
     private static Describe buildDescribe(CqlParser.DescribeContext context) {

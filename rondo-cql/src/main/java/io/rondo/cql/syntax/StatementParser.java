@@ -93,7 +93,7 @@ public final class StatementParser {
                 case CqlLexer.LESS -> angleDepth++;
                 case CqlLexer.GREATER -> angleDepth = Math.max(0, angleDepth - 1);
                 // No type spans these keywords, so any '<' before them was a comparison.
-                case CqlLexer.AND, CqlLexer.WHERE, CqlLexer.IF -> angleDepth = 0;
+                case CqlLexer.AND, CqlLexer.OR, CqlLexer.THEN, CqlLexer.WHERE, CqlLexer.IF -> angleDepth = 0;
                 default -> {}
             }
             if (bracketDepth + angleDepth > MAX_BRACKET_DEPTH) {

@@ -35,6 +35,7 @@ public final class Bindings {
     private final @Nullable ErrorCollector errorCollector;
     private final @Nullable VolatileValues volatileValues;
     private @Nullable RowView row;
+    private StoredColumn.@Nullable OwnRow ownRow;
     private long rowTimeMicros;
     private boolean isInPartitionKey;
     private List<byte @Nullable []> computedValues = List.of();
@@ -139,6 +140,14 @@ public final class Bindings {
             reserveBuffer(length);
             addComputation(0);
         });
+    }
+
+    public void setOwnRow(StoredColumn.OwnRow newOwnRow) {
+        ownRow = newOwnRow;
+    }
+
+    StoredColumn.OwnRow getOwnRow() {
+        return requireNonNull(ownRow);
     }
 
     public RowView getRow() {

@@ -2,11 +2,13 @@ package io.rondo.cql.term;
 
 import static io.rondo.cql.CqlException.invalid;
 
+import io.rondo.cql.function.ScalarFunction;
 import io.rondo.cql.syntax.Expression;
 import io.rondo.cql.type.CollectionType;
 import io.rondo.cql.type.DataType;
 import io.rondo.cql.type.ListType;
 import io.rondo.cql.type.MapType;
+import io.rondo.cql.type.NativeType;
 import io.rondo.cql.type.SetType;
 import io.rondo.cql.type.StructType;
 import io.rondo.cql.type.TupleType;
@@ -17,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -110,6 +113,15 @@ final class CompositeLiterals {
             int index = type.getFieldIndex(field);
             termsByIndex.put(index, compiler.compile(entry.value(), name + "." + field, type.getFieldType(index)));
         }
+        if (termsByIndex.values().stream().anyMatch(Term::isDeferred)) {
+            compiler.recordTypeCopy(type);
+            Term omitted = Term.ofConstant(NativeType.BLOB, null);
+            return assemble(
+                    type,
+                    IntStream.range(0, type.fieldTypes().size())
+                            .mapToObj(index -> termsByIndex.getOrDefault(index, omitted))
+                            .toList());
+        }
         return new Term(
                 type,
                 bindings -> StructType.pack(CompositeLiterals.<byte @Nullable []>evaluateParts(
@@ -120,6 +132,9 @@ final class CompositeLiterals {
     }
 
     private static Term assemble(DataType type, List<Term> terms) {
+        if (terms.stream().anyMatch(Term::isDeferred)) {
+            return FunctionTerms.deferCall(new ScalarFunction(ScalarFunction.Kind.PACK, List.of(), type), terms);
+        }
         if (type instanceof CollectionType collection) {
             return new Term(
                     type,

@@ -6,7 +6,11 @@ import static io.rondo.cql.CqlException.unsupported;
 import io.rondo.cql.CqlException;
 import io.rondo.cql.Murmur3Partitioner;
 import io.rondo.cql.UnknownNameException;
-import io.rondo.cql.row.Cell;
+import io.rondo.cql.command.CellTime;
+import io.rondo.cql.command.Connective;
+import io.rondo.cql.function.Instants;
+import io.rondo.cql.function.ScalarFunction;
+import io.rondo.cql.function.ScalarFunction.Kind;
 import io.rondo.cql.row.Limits;
 import io.rondo.cql.row.Partition;
 import io.rondo.cql.schema.Column;
@@ -20,9 +24,7 @@ import io.rondo.cql.type.MapType;
 import io.rondo.cql.type.NativeType;
 import io.rondo.cql.type.SetType;
 import io.rondo.cql.type.Values;
-import io.rondo.protocol.ring.ClockGaps;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -72,16 +74,16 @@ final class FunctionCalls {
             case "currentdate" -> compileVolatile(NativeType.DATE, micros -> Literals.toDate(micros / MICROS_PER_DAY));
             case "currenttime" ->
                 compileVolatile(NativeType.TIME, micros -> Values.ofLong(micros % MICROS_PER_DAY * 1000));
-            case "mintimeuuid" -> compileInstantFunction(NativeType.TIMEUUID, TimeUuids::getLowest);
-            case "maxtimeuuid" -> compileInstantFunction(NativeType.TIMEUUID, TimeUuids::getHighest);
-            case "todate" ->
-                compileInstantFunction(NativeType.DATE, millis -> Conversions.fromUnixMillis(NativeType.DATE, millis));
-            case "totimestamp" -> compileInstantFunction(NativeType.TIMESTAMP, Values::ofLong);
-            case "tounixtimestamp" -> compileInstantFunction(NativeType.BIGINT, Values::ofLong);
+            case "mintimeuuid" -> compileInstantFunction(NativeType.TIMEUUID, Kind.MIN_TIMEUUID);
+            case "maxtimeuuid" -> compileInstantFunction(NativeType.TIMEUUID, Kind.MAX_TIMEUUID);
+            case "todate" -> compileInstantFunction(NativeType.DATE, Kind.CAST);
+            case "totimestamp" -> compileInstantFunction(NativeType.TIMESTAMP, Kind.CAST);
+            case "tounixtimestamp" -> compileInstantFunction(NativeType.BIGINT, Kind.CAST);
+            case "coalesce" -> compileCoalesce(hint);
             case "token" -> compileToken();
             case "ttl", "writetime", "maxwritetime" -> compileCellMetadata();
             case "tojson" -> {
-                Term argument = compileArgument(null);
+                Term argument = compileArgument(null).requireImmediate("to_json");
                 yield new Term(
                         NativeType.TEXT,
                         bindings -> bindings.createJsonWriter("size in bytes of a JSON value", Limits.MAX_REQUEST_BYTES)
@@ -93,7 +95,9 @@ final class FunctionCalls {
                     throw invalid("from_json is only allowed where the type of its result is known");
                 }
                 DataType type = hint;
-                yield compileTypedArgument(NativeType.TEXT).map(type, json -> parseJson(type, json));
+                yield compileTypedArgument(NativeType.TEXT)
+                        .requireImmediate("from_json")
+                        .map(type, json -> parseJson(type, json));
             }
             case "count", "countrows", "min", "max", "sum", "avg" -> compileAggregate();
             case "mapkeys", "mapvalues", "collectioncount" -> compileCollectionFunction();
@@ -121,7 +125,7 @@ final class FunctionCalls {
         return new Term(type, bindings -> bindings.evaluateVolatile(type, ofCalendarMicros));
     }
 
-    private Term compileInstantFunction(NativeType type, LongFunction<byte[]> ofUnixMillis) {
+    private Term compileInstantFunction(NativeType type, Kind kind) {
         checkArgumentCount(1);
         if (type != NativeType.TIMEUUID && call.arguments().getFirst() instanceof Expression.Marker) {
             throw invalid("The call of %s with a marker is ambiguous; add a type hint such as (timestamp) ?"
@@ -131,8 +135,8 @@ final class FunctionCalls {
                 ? compileTypedArgument(
                         literal.kind() == Expression.Literal.Kind.UUID ? NativeType.TIMEUUID : NativeType.TIMESTAMP)
                 : compileArgument(NativeType.TIMESTAMP);
-        checkArgumentType(argument, Conversions.isInstant(argument.type()) || argument.type() == NativeType.BIGINT);
-        return argument.map(type, value -> ofUnixMillis.apply(Conversions.toUnixMillis(argument.type(), value)));
+        checkArgumentType(argument, Instants.isInstant(argument.type()) || argument.type() == NativeType.BIGINT);
+        return FunctionTerms.compileCall(ScalarFunction.ofUnary(kind, argument.type(), type), argument);
     }
 
     private Term compileToken() {
@@ -141,7 +145,8 @@ final class FunctionCalls {
         List<Term> arguments = new ArrayList<>();
         for (Column column : partitionKey) {
             arguments.add(compiler.compile(
-                    call.arguments().get(column.position()), getArgumentName(column.position()), column.type()));
+                            call.arguments().get(column.position()), getArgumentName(column.position()), column.type())
+                    .requireImmediate("token"));
         }
         return new Term(NativeType.BIGINT, bindings -> {
             List<byte[]> values = new ArrayList<>(arguments.size());
@@ -161,10 +166,12 @@ final class FunctionCalls {
 
     private Term compileCellMetadata() {
         checkArgumentCount(1);
-        if (!(call.arguments().getFirst() instanceof Expression.Identifier identifier)) {
+        Expression argument = call.arguments().getFirst();
+        StoredColumn stored = compiler.findStoredColumn(argument);
+        if (stored == null && !(argument instanceof Expression.Identifier)) {
             throw unsupported(name + " of anything but a column");
         }
-        Column column = compiler.resolveColumn(identifier);
+        Column column = stored == null ? compiler.resolveColumn((Expression.Identifier) argument) : stored.column();
         if (column.isPrimaryKey()) {
             throw invalid("Cannot use selection function %s on PRIMARY KEY part %s".formatted(name, column.name()));
         }
@@ -172,20 +179,13 @@ final class FunctionCalls {
             throw unsupported(name + " of a collection or user-defined type that is not frozen");
         }
         boolean isTtl = name.equals("ttl");
+        if (stored != null) {
+            return stored.compileCellTime(isTtl);
+        }
         return new Term(isTtl ? NativeType.INT : NativeType.BIGINT, bindings -> {
-            Cell cell = bindings.getRow().getCells(column).stream()
-                    .max(Comparator.comparingLong(Cell::getWriteMicros))
-                    .orElse(null);
-            if (cell == null || (isTtl && cell.getTtlSeconds() == 0)) {
-                return null;
-            }
             long timeMicros = bindings.getRowTimeMicros();
-            ClockGaps gaps = bindings.getClockGaps(timeMicros);
-            long remainingMicros = Math.min(
-                    cell.getRemainingMicros(timeMicros, gaps), cell.getRemainingMicros(cell.getWriteMicros(), gaps));
-            return isTtl
-                    ? Values.ofInt(Math.clamp(Math.ceilDiv(remainingMicros, 1_000_000), 1, Limits.MAX_TTL_SECONDS))
-                    : Values.ofLong(cell.getWriteMicros());
+            return CellTime.computeValue(
+                    bindings.getRow().getCells(column), isTtl, timeMicros, bindings.getClockGaps(timeMicros));
         });
     }
 
@@ -211,20 +211,46 @@ final class FunctionCalls {
         checkArgumentType(
                 argument, isCount ? argument.type() instanceof CollectionType : argument.type() instanceof MapType);
         CollectionType type = (CollectionType) argument.type();
-        if (isCount) {
-            return argument.map(
-                    NativeType.INT,
-                    value -> Values.ofInt(
-                            type.unpack(value).size() / type.getSubtypes().size()));
+        ScalarFunction function = switch (name) {
+            case "mapkeys" -> ScalarFunction.ofUnary(Kind.MAP_KEYS, type, new SetType(type.getElementType(0), true));
+            case "mapvalues" ->
+                ScalarFunction.ofUnary(Kind.MAP_VALUES, type, new ListType(type.getElementType(1), true));
+            default -> ScalarFunction.ofUnary(Kind.COLLECTION_COUNT, type, NativeType.INT);
+        };
+        return FunctionTerms.compileCall(function, argument);
+    }
+
+    /** The first argument that names a column gives its type to the others. */
+    private Term compileCoalesce(@Nullable DataType hint) {
+        List<Expression> arguments = call.arguments();
+        if (arguments.size() < 2) {
+            throw invalid("Function coalesce takes at least 2 arguments, got " + arguments.size());
         }
-        int offset = name.equals("mapkeys") ? 0 : 1;
-        CollectionType resultType =
-                offset == 0 ? new SetType(type.getElementType(0), true) : new ListType(type.getElementType(1), true);
-        return argument.map(resultType, value -> {
-            List<byte[]> elements = type.unpack(value);
-            return resultType.pack(IntStream.range(0, elements.size() / 2)
-                    .mapToObj(entry -> elements.get(2 * entry + offset))
-                    .toList());
+        compiler.getSchema().recordNewFeature("The function coalesce");
+        int typedIndex = IntStream.range(0, arguments.size())
+                .filter(index -> arguments.get(index).containsName())
+                .findFirst()
+                .orElse(0);
+        Expression source = arguments.get(typedIndex);
+        Term typed = hint == null || source.containsName()
+                ? compiler.compileInferred(source, getArgumentName(typedIndex), null)
+                : compiler.compile(source, getArgumentName(typedIndex), hint);
+        List<Term> terms = IntStream.range(0, arguments.size())
+                .mapToObj(index -> index == typedIndex
+                        ? typed
+                        : compiler.compile(arguments.get(index), getArgumentName(index), typed.type()))
+                .toList();
+        if (terms.stream().anyMatch(Term::isDeferred)) {
+            return Term.defer(
+                    typed.type().freeze(),
+                    bindings -> new Connective(Connective.Kind.COALESCE, FunctionTerms.bindAll(terms, bindings)));
+        }
+        return new Term(typed.type(), bindings -> {
+            byte[] value = null;
+            for (int index = 0; index < terms.size() && value == null; index++) {
+                value = terms.get(index).evaluate(bindings);
+            }
+            return value;
         });
     }
 
@@ -237,11 +263,11 @@ final class FunctionCalls {
             throw invalid("Unknown function " + call.function() + "; user-defined functions are unsupported");
         }
         if (type == NativeType.COUNTER && matcher.group(1) == null) {
-            return compileCounterArgument().map(NativeType.BLOB, value -> value);
+            return Conversions.reinterpret(compileCounterArgument(), NativeType.BLOB);
         }
         return matcher.group(1) == null
-                ? compileTypedArgument(type).map(NativeType.BLOB, value -> value)
-                : compileTypedArgument(NativeType.BLOB).map(type, type::normalize);
+                ? Conversions.reinterpret(compileTypedArgument(type), NativeType.BLOB)
+                : Conversions.reinterpret(compileTypedArgument(NativeType.BLOB), type);
     }
 
     /** A bigint can be added to a counter, but is not one. */

@@ -2,12 +2,14 @@ package io.rondo.cql.term;
 
 import static io.rondo.cql.CqlException.invalid;
 
-import io.rondo.cql.bytes.Writers;
+import io.rondo.cql.command.ColumnReference;
+import io.rondo.cql.command.ElementLookup;
+import io.rondo.cql.command.Operand;
+import io.rondo.cql.function.Instants;
+import io.rondo.cql.function.ScalarFunction;
 import io.rondo.cql.syntax.Expression;
 import io.rondo.cql.type.CollectionType;
-import io.rondo.cql.type.CqlDuration;
 import io.rondo.cql.type.DataType;
-import io.rondo.cql.type.DurationText;
 import io.rondo.cql.type.Elements;
 import io.rondo.cql.type.ListType;
 import io.rondo.cql.type.Literals;
@@ -15,10 +17,6 @@ import io.rondo.cql.type.NativeType;
 import io.rondo.cql.type.Numbers;
 import io.rondo.cql.type.UserType;
 import io.rondo.cql.type.Values;
-import java.time.DateTimeException;
-import java.time.Instant;
-import java.time.ZoneOffset;
-import java.time.ZonedDateTime;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -47,7 +45,7 @@ final class Operators {
             left = compileFlexible(compiler, arithmetic.left(), leftName, leftHint, false);
         } else {
             left = compileFlexible(compiler, arithmetic.left(), leftName, hint, true);
-            DataType rightHint = Conversions.isInstant(left.type()) ? NativeType.DURATION : left.type();
+            DataType rightHint = Instants.isInstant(left.type()) ? NativeType.DURATION : left.type();
             // In a selector, the constants of level * (60 * 60) do not take a type that is narrower than int.
             boolean hasOwnType = compiler.compilesSelectors()
                     && hint == null
@@ -63,30 +61,11 @@ final class Operators {
                     hasOwnType ? null : rightHint,
                     isFlexible(arithmetic.left()) && hint != null);
         }
-        if (left.type() instanceof NativeType leftType && right.type() instanceof NativeType rightType) {
-            if (leftType.isNumeric() && rightType.isNumeric()) {
-                return NumericTerms.compileOperator(left, leftType, operator, right, rightType);
-            }
-            if (leftType.isString() && rightType.isString() && operator == '+') {
-                return left.combine(
-                        right,
-                        leftType == rightType ? leftType : NativeType.TEXT,
-                        (first, second) -> Writers.create(first.length)
-                                .writeRaw(first)
-                                .writeRaw(second)
-                                .toArray());
-            }
-            if ((leftType == NativeType.TIMESTAMP || leftType == NativeType.DATE)
-                    && rightType == NativeType.DURATION
-                    && (operator == '+' || operator == '-')) {
-                return left.combine(
-                        right,
-                        leftType,
-                        (instant, duration) ->
-                                addDuration(leftType, instant, CqlDuration.decode(duration), operator == '+' ? 1 : -1));
-            }
+        if (left.isDeferred() || right.isDeferred()) {
+            compiler.recordStoredArithmetic();
         }
-        throw invalid("The operator %s is not defined for %s and %s".formatted(operator, left.type(), right.type()));
+        return FunctionTerms.compileOperator(
+                ScalarFunction.ofOperator(left.type(), operator, right.type()), List.of(left, right));
     }
 
     /** Compiles a value for a receiver of the numeric {@code type}, which literals take also in parentheses and negations. */
@@ -108,7 +87,9 @@ final class Operators {
         // The product of two counters is a bigint, but a negation keeps its type.
         return new Term(
                 type,
-                NumericTerms.compileOperator(operand, type, '*', Term.ofConstant(type, minusOne), type)
+                FunctionTerms.compileOperator(
+                                ScalarFunction.ofOperator(type, '*', type),
+                                List.of(operand, Term.ofConstant(type, minusOne)))
                         .evaluator());
     }
 
@@ -117,11 +98,27 @@ final class Operators {
             throw invalid("Invalid selection of field %s from a value of type %s".formatted(fieldName, target.type()));
         }
         int index = type.getFieldIndex(fieldName);
-        return target.map(type.getFieldType(index), value -> type.unpack(value).get(index));
+        return target.isDeferred()
+                ? deferLookup(
+                        target,
+                        Term.ofConstant(NativeType.INT, Values.ofInt(index)),
+                        type.getFieldType(index),
+                        fieldName)
+                : target.map(
+                        type.getFieldType(index), value -> type.unpack(value).get(index));
     }
 
     static Term selectElement(TermCompiler compiler, Expression.Element element, String name) {
         Term target = compiler.compileInferred(element.target(), name, null);
+        if (target.isDeferred()
+                || (!compiler.compilesSelectors() && element.key().containsName())) {
+            String targetName = compiler.describeValue(element.target());
+            return deferLookup(
+                    target,
+                    compiler.compileElementKey(element.key(), targetName, target.type()),
+                    target.type().getSubtypes().getLast(),
+                    targetName);
+        }
         CollectionType type = requireKeyedCollection(target);
         Term key = compiler.compile(element.key(), name, Elements.getKeyType(type));
         return new Term(
@@ -131,7 +128,7 @@ final class Operators {
     }
 
     static Term selectSlice(TermCompiler compiler, Expression.Slice slice, String name) {
-        Term target = compiler.compileInferred(slice.target(), name, null);
+        Term target = compiler.compileInferred(slice.target(), name, null).requireImmediate("a slice");
         CollectionType type = requireKeyedCollection(target);
         DataType keyType = Elements.getKeyType(type);
         Term from = slice.from() == null ? null : compiler.compile(slice.from(), name, keyType);
@@ -151,6 +148,19 @@ final class Operators {
                 }
             }
             return value == null || (selected.isEmpty() && type.isMultiCell()) ? null : type.pack(selected);
+        });
+    }
+
+    private static Term deferLookup(Term target, Term key, DataType elementType, String targetName) {
+        return Term.defer(elementType, bindings -> {
+            Operand whole = target.bind(bindings);
+            if (key.isDeferred()) {
+                return new ElementLookup(target.type(), whole, key.bind(bindings));
+            }
+            byte[] value = key.evaluateElementKey(bindings, target.type(), targetName);
+            return whole instanceof ColumnReference column && column.key() == null
+                    ? new ColumnReference(column.rowIndex(), column.columnId(), column.columnType(), value)
+                    : new ElementLookup(target.type(), whole, Operand.of(value));
         });
     }
 
@@ -192,22 +202,6 @@ final class Operators {
             return compiler.compile(literal, name, type);
         }
         return compiler.compileOperand(operand, name, hint);
-    }
-
-    private static byte[] addDuration(NativeType type, byte[] instant, CqlDuration duration, long sign) {
-        if (type == NativeType.DATE ? duration.nanos() != 0 : duration.nanos() % 1_000_000 != 0) {
-            throw invalid("The duration %s is more precise than a %s".formatted(DurationText.format(duration), type));
-        }
-        try {
-            ZonedDateTime result = Instant.ofEpochMilli(Conversions.toUnixMillis(type, instant))
-                    .atZone(ZoneOffset.UTC)
-                    .plusMonths(sign * duration.months())
-                    .plusDays(sign * duration.days())
-                    .plusNanos(sign * duration.nanos());
-            return Conversions.fromUnixMillis(type, result.toInstant().toEpochMilli());
-        } catch (DateTimeException | ArithmeticException e) {
-            throw invalid("Adding the duration %s overflows a %s".formatted(DurationText.format(duration), type));
-        }
     }
 
     private static CollectionType requireKeyedCollection(Term target) {

@@ -1,16 +1,18 @@
 package io.rondo.cql.term;
 
 import static io.rondo.cql.CqlException.invalid;
+import static io.rondo.cql.CqlException.unsupported;
 
-import io.rondo.cql.CqlException;
+import io.rondo.cql.command.Operand;
 import io.rondo.cql.plan.Execution;
 import io.rondo.cql.schema.Column;
 import io.rondo.cql.type.DataType;
+import io.rondo.cql.type.Elements;
+import io.rondo.cql.type.ListType;
+import io.rondo.cql.type.NanValues;
 import io.rondo.cql.type.Values;
 import io.rondo.protocol.bytes.ByteView;
-import java.util.function.BiFunction;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +34,42 @@ public record Term(DataType type, int markerIndex, Evaluator evaluator) {
         public byte @Nullable [] evaluate(Bindings bindings) {
             return bindings.getRow().getValue(column);
         }
+    }
+
+    private record Deferred(Function<Bindings, Operand> binder) implements Evaluator {
+        @Override
+        public byte @Nullable [] evaluate(Bindings bindings) {
+            throw invalid("This part of the statement cannot depend on a stored value");
+        }
+    }
+
+    /** A term of a write that depends on stored values, so that the command evaluates it. */
+    public static Term defer(DataType type, Function<Bindings, Operand> binder) {
+        return new Term(type, new Deferred(binder));
+    }
+
+    public boolean isDeferred() {
+        return evaluator instanceof Deferred;
+    }
+
+    /** This term as a part of a command, with all evaluated that needs no stored value. */
+    public Operand bind(Bindings bindings) {
+        return evaluator instanceof Deferred deferred
+                ? deferred.binder().apply(bindings)
+                : Operand.of(evaluate(bindings));
+    }
+
+    /** As {@link #bind}, but the constant may be unset. */
+    public Operand bindOrUnset(Bindings bindings) {
+        return isDeferred() ? bind(bindings) : Operand.of(evaluateOrUnset(bindings));
+    }
+
+    /** Returns this term, or refuses it as the input of {@code feature} if it is deferred. */
+    Term requireImmediate(String feature) {
+        if (isDeferred()) {
+            throw unsupported(feature + " of a stored value in a write");
+        }
+        return this;
     }
 
     public Term(DataType type, Evaluator evaluator) {
@@ -91,32 +129,21 @@ public record Term(DataType type, int markerIndex, Evaluator evaluator) {
         return checkPresent(evaluateOrUnset(bindings), subject);
     }
 
+    /** Evaluates the index or key of an element of the collection {@code name}. */
+    public byte[] evaluateElementKey(Bindings bindings, DataType collectionType, String name) {
+        byte[] value = evaluateNonNull(bindings, "the index or key of " + name);
+        if (collectionType instanceof ListType && Values.toLong(value) < 0) {
+            throw invalid("Invalid negative list index " + Values.toLong(value) + " for " + name);
+        }
+        NanValues.checkSortKey(Elements.getKeyType(collectionType), value);
+        return value;
+    }
+
     /** A term that applies {@code function} to the value of this one, and is null if that is. */
     Term map(DataType resultType, Function<byte[], byte @Nullable []> function) {
         return new Term(resultType, bindings -> {
             byte[] value = evaluate(bindings);
             return value == null ? null : function.apply(value);
-        });
-    }
-
-    /** As {@link #map}, for a cast. An error of {@code function} passes through {@link Bindings#reportError}. */
-    Term convert(DataType resultType, Function<byte[], byte[]> function) {
-        return new Term(resultType, bindings -> {
-            byte[] value = evaluateOperand(bindings, true);
-            return value == null ? null : computeOrReport(bindings, () -> function.apply(value));
-        });
-    }
-
-    /** As {@link #convert}, for an operator. */
-    Term combine(Term other, DataType resultType, BiFunction<byte[], byte[], byte[]> function) {
-        return new Term(resultType, bindings -> {
-            byte[] left = evaluateOperand(bindings, false);
-            byte[] right = other.evaluateOperand(bindings, false);
-            if (left == null || right == null) {
-                return null;
-            }
-            Values.checkComputedLength((long) left.length + right.length);
-            return computeOrReport(bindings, () -> function.apply(left, right));
         });
     }
 
@@ -131,14 +158,5 @@ public record Term(DataType type, int markerIndex, Evaluator evaluator) {
             bindings.reportError(invalid("Invalid null value of type " + type + " in arithmetic"));
         }
         return value;
-    }
-
-    private static byte @Nullable [] computeOrReport(Bindings bindings, Supplier<byte[]> computation) {
-        try {
-            return computation.get();
-        } catch (CqlException e) {
-            bindings.reportError(e);
-            return null;
-        }
     }
 }

@@ -9,9 +9,13 @@ import io.rondo.cql.schema.Column;
 import io.rondo.cql.schema.SchemaScope;
 import io.rondo.cql.syntax.Expression;
 import io.rondo.cql.syntax.TypeName;
+import io.rondo.cql.type.CollectionType;
 import io.rondo.cql.type.DataType;
+import io.rondo.cql.type.Elements;
+import io.rondo.cql.type.ListType;
 import io.rondo.cql.type.Literals;
 import io.rondo.cql.type.NativeType;
+import io.rondo.cql.type.SetType;
 import io.rondo.cql.type.TupleType;
 import java.util.HashSet;
 import java.util.List;
@@ -32,6 +36,8 @@ public final class TermCompiler {
 
     private final Set<Column> referencedColumns = new HashSet<>();
     private int volatileCallCount;
+    private int storedArithmeticCount;
+    private StoredColumn.@Nullable Resolver storedColumns;
 
     TermCompiler(StatementScope scope, TableLayout layout, @Nullable List<Aggregate> aggregates) {
         this.scope = scope;
@@ -42,6 +48,47 @@ public final class TermCompiler {
     /** A compiler for selectors, which appends each aggregate call to {@code aggregateCalls}. */
     public TermCompiler forSelectors(List<Aggregate> aggregateCalls) {
         return new TermCompiler(scope, layout, aggregateCalls);
+    }
+
+    /** A compiler for the parts of a write that can read the columns of {@code resolver}. */
+    public TermCompiler forStoredColumns(StoredColumn.Resolver resolver) {
+        TermCompiler compiler = new TermCompiler(scope, layout, null);
+        compiler.storedColumns = resolver;
+        return compiler;
+    }
+
+    /** The number of compiled operators that have a stored value among their operands. */
+    public int getStoredArithmeticCount() {
+        return storedArithmeticCount;
+    }
+
+    /** The name of an anonymous marker that is compared with {@code expression}. */
+    public String describeValue(Expression expression) {
+        StoredColumn stored = findStoredColumn(expression);
+        return stored != null
+                ? stored.column().name()
+                : switch (expression) {
+                    case Expression.Element element -> "value(" + describeValue(element.target()) + ")";
+                    case Expression.Field field -> describeValue(field.target()) + "." + field.name();
+                    default -> "[value]";
+                };
+    }
+
+    /** Compiles the index or key of an element of {@code name}, which has {@code type}. */
+    public Term compileElementKey(Expression key, String name, DataType type) {
+        if (!(type instanceof CollectionType)) {
+            throw invalid("Invalid element access on %s of type %s".formatted(name, type));
+        }
+        String keyName = (type instanceof ListType ? "idx(" : type instanceof SetType ? "value(" : "key(") + name + ")";
+        return compile(key, keyName, Elements.getKeyType(type));
+    }
+
+    public @Nullable StoredColumn findStoredColumn(Expression expression) {
+        return storedColumns == null ? null : storedColumns.findColumn(expression);
+    }
+
+    void recordStoredArithmetic() {
+        storedArithmeticCount++;
     }
 
     public SchemaScope getSchema() {
@@ -86,17 +133,17 @@ public final class TermCompiler {
                 Term term = type instanceof NativeType scalar && scalar.isNumeric() && !compilesSelectors()
                         ? Operators.compileNumericValue(this, expression, name, scalar)
                         : compileInferred(expression, name, type);
-                if (!Conversions.isAssignable(term.type(), type)) {
-                    throw invalid(
-                            "Cannot assign a value of type %s to \"%s\" of type %s".formatted(term.type(), name, type));
-                }
-                yield term.type().equals(type) ? term : term.map(type, type::normalize);
+                yield Conversions.assign(term, name, type);
             }
         };
     }
 
     /** Compiles an expression that determines its own type. {@code hint} is the type that the schema prefers. */
     public Term compileInferred(Expression expression, String name, @Nullable DataType hint) {
+        StoredColumn stored = findStoredColumn(expression);
+        if (stored != null) {
+            return stored.compileValue();
+        }
         return switch (expression) {
             case Expression.Identifier identifier -> Term.ofColumn(resolveColumn(identifier));
             case Expression.Literal literal -> {
@@ -120,6 +167,7 @@ public final class TermCompiler {
             when tuple.elements().size() == 1 -> compileOperand(tuple.elements().getFirst(), name, hint);
             case Expression.ListLiteral _, Expression.SetLiteral _, Expression.MapLiteral _, Expression.Tuple _ ->
                 CompositeLiterals.compileInferred(this, expression, name);
+            case Expression.Logical _ -> throw new IllegalArgumentException("A condition is not a value");
             case Expression.Null _, Expression.Marker _ ->
                 throw invalid("Cannot infer the type of a value in " + name + "; add a type hint such as (int) ?");
         };

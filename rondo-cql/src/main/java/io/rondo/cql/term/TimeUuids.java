@@ -8,8 +8,6 @@ import java.util.concurrent.atomic.AtomicLong;
 final class TimeUuids {
     private static final long TICKS_PER_MICRO = Uuids.TICKS_PER_MILLI / 1000;
     private static final long MAX_LEAD_TICKS = 1000 * Uuids.TICKS_PER_MILLI;
-    private static final long LOWEST_LOW_BITS = 0x8080808080808080L;
-    private static final long HIGHEST_LOW_BITS = 0x7F7F7F7F7F7F7F7FL;
 
     /** The variant bits of RFC 9562, and random bits that tell processes apart. */
     private static final long PROCESS_LOW_BITS = UUID.randomUUID().getLeastSignificantBits();
@@ -26,13 +24,5 @@ final class TimeUuids {
                 last -> last < clockTicks || last > clockTicks + MAX_LEAD_TICKS ? clockTicks : last + 1);
         // The sequence keeps values unique when ticks repeat after a step of the clock.
         return Uuids.createTimeBased(ticks, PROCESS_LOW_BITS ^ CLOCK_SEQUENCE.incrementAndGet());
-    }
-
-    static byte[] getLowest(long unixMillis) {
-        return Uuids.createTimeBased(unixMillis * Uuids.TICKS_PER_MILLI, LOWEST_LOW_BITS);
-    }
-
-    static byte[] getHighest(long unixMillis) {
-        return Uuids.createTimeBased((unixMillis + 1) * Uuids.TICKS_PER_MILLI - 1, HIGHEST_LOW_BITS);
     }
 }

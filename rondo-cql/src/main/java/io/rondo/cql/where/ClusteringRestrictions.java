@@ -1,7 +1,5 @@
 package io.rondo.cql.where;
 
-import static java.util.Objects.requireNonNull;
-
 import io.rondo.cql.bytes.Writers;
 import io.rondo.cql.command.Comparison;
 import io.rondo.cql.row.Limits;
@@ -181,11 +179,8 @@ public record ClusteringRestrictions(
             Column column = bound.columns().get(index);
             Slice equal = Slice.ofPrefix(Slice.append(outer.start(), column, values.get(index)));
             boolean includesEqual = index == values.size() - 1 && Comparison.isInclusive(bound.operator());
-            if (Comparison.isLowerBound(bound.operator()) != column.isDescending()) {
-                slices.add(new Slice(includesEqual ? equal.start() : requireNonNull(equal.end()), outer.end()));
-            } else {
-                slices.add(new Slice(outer.start(), includesEqual ? equal.end() : equal.start()));
-            }
+            slices.add(outer.cutAt(
+                    equal, Comparison.isLowerBound(bound.operator()) != column.isDescending(), includesEqual));
             keyBytes.addBounds(equal.start(), null);
             outer = equal;
         }

@@ -213,6 +213,9 @@ public record Restriction(
             }
             List<Term> terms = new ArrayList<>();
             columns.forEach(column -> terms.add(compiler.compile(elements.get(terms.size()), column)));
+            if (terms.stream().anyMatch(Term::isDeferred)) {
+                throw ComputedKeys.createTupleError();
+            }
             return new Term(type, bindings -> {
                 List<byte @Nullable []> fields = new ArrayList<>();
                 terms.forEach(term -> fields.add(term.evaluateNonNull(bindings, names)));

@@ -3,6 +3,7 @@ package io.rondo.cql.where;
 import static io.rondo.cql.CqlException.invalid;
 
 import io.rondo.cql.command.Comparison;
+import io.rondo.cql.command.Operand;
 import io.rondo.cql.row.Limits;
 import io.rondo.cql.syntax.Expression;
 import io.rondo.cql.syntax.Relation;
@@ -68,6 +69,21 @@ public record RightOperands(List<Term> terms, boolean isList) {
                             return list;
                         })),
                 true);
+    }
+
+    /** As {@link #evaluate}, for terms that may be deferred. */
+    public List<Operand> bind(Bindings bindings, String subject) {
+        List<Operand> operands = new ArrayList<>(terms.size());
+        if (isList) {
+            for (byte[] value : evaluate(bindings, subject)) {
+                operands.add(Operand.of(value));
+            }
+        } else {
+            for (Term term : terms) {
+                operands.add(term.bindOrUnset(bindings));
+            }
+        }
+        return operands;
     }
 
     /** The values, which may be null or unset. {@code subject} names the left side in errors. */

@@ -56,6 +56,7 @@ public final class WhereClause {
             partitionKey.clear();
         }
         hasVolatilePartitionKey = partitionKey.stream().anyMatch(Restriction::isVolatile);
+        partitionKey.forEach(ComputedKeys::checkPartitionKey);
         filters = new ArrayList<>(restrictions);
         filters.removeAll(partitionKey);
         clustering = ClusteringRestrictions.extract(

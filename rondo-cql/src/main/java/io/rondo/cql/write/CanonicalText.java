@@ -8,6 +8,7 @@ import io.rondo.cql.syntax.Relation;
 import io.rondo.cql.syntax.TypeName;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -90,12 +91,22 @@ final class CanonicalText {
     }
 
     private String formatTransaction(DataStatement.Transaction transaction) {
-        return "Transaction[using=" + formatUsing(transaction.using())
-                + ", lets=" + formatList(transaction.lets(), this::formatLet)
-                + ", select=" + formatStatement(transaction.select())
-                + ", references=" + formatList(transaction.references(), this::formatSelector)
-                + ", conditions=" + formatRelations(transaction.conditions())
-                + ", statements=" + formatList(transaction.statements(), this::formatStatement) + "]";
+        List<DataStatement.Output> outputs = transaction.outputs().isEmpty()
+                ? List.of(new DataStatement.Output(null, List.of()))
+                : transaction.outputs();
+        StringBuilder text = new StringBuilder("Transaction[using=" + formatUsing(transaction.using()) + ", lets="
+                + formatList(transaction.lets(), this::formatLet));
+        outputs.forEach(output -> text.append(", select=")
+                .append(formatStatement(output.select()))
+                .append(", references=")
+                .append(formatList(output.references(), this::formatSelector)));
+        transaction
+                .branches()
+                .forEach(branch -> text.append(", conditions=")
+                        .append(formatRelations(branch.conditions()))
+                        .append(", statements=")
+                        .append(formatList(branch.statements(), this::formatStatement)));
+        return text.append("]").toString();
     }
 
     private String formatSelect(DataStatement.Select select) {
@@ -155,6 +166,9 @@ final class CanonicalText {
             case null -> "null";
             case Expression.Literal literal -> formatLiteral(literal);
             case Expression.Null _ -> "Null[]";
+            case Expression.Logical logical ->
+                "Logical[connective=" + logical.connective() + ", operands=" + formatRelations(logical.operands())
+                        + "]";
             case Expression.Marker marker ->
                 "Marker[index=" + marker.index() + ", name=" + escapeText(marker.name()) + "]";
             case Expression.Identifier(String name) -> "Identifier[name=" + escapeText(name) + "]";

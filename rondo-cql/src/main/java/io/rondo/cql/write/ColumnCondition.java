@@ -3,22 +3,28 @@ package io.rondo.cql.write;
 import static io.rondo.cql.CqlException.invalid;
 
 import io.rondo.cql.command.Check;
-import io.rondo.cql.command.Comparison;
 import io.rondo.cql.command.Operand;
 import io.rondo.cql.schema.Column;
+import io.rondo.cql.syntax.Expression;
 import io.rondo.cql.syntax.Relation;
 import io.rondo.cql.syntax.Relation.Operator;
 import io.rondo.cql.term.Bindings;
-import io.rondo.cql.term.Term;
 import io.rondo.cql.term.TermCompiler;
 import io.rondo.cql.type.SetType;
 import io.rondo.cql.where.RightOperands;
-import io.rondo.protocol.bytes.ByteView;
-import java.util.ArrayList;
 import java.util.List;
 
-/** One relation of the IF clause of an UPDATE or DELETE. */
+/** One relation of an IF clause in Cassandra's form, which compares a column, element or field with values of the request. */
 record ColumnCondition(ColumnPath subject, Operator operator, RightOperands operands) {
+    static boolean matches(Relation relation) {
+        Expression column = switch (relation.left()) {
+            case Expression.Element element when !element.key().containsName() -> element.target();
+            case Expression.Field field -> field.target();
+            default -> relation.left();
+        };
+        return column instanceof Expression.Identifier && !relation.right().containsName();
+    }
+
     static ColumnCondition compile(TermCompiler compiler, Relation relation) {
         ColumnPath subject = ColumnPath.compile(compiler, relation.left());
         Column column = subject.column();
@@ -35,23 +41,8 @@ record ColumnCondition(ColumnPath subject, Operator operator, RightOperands oper
     }
 
     Check bind(Bindings bindings, int statementIndex, int rowIndex, int mutationCount) {
-        List<Operand> bound = new ArrayList<>(1);
-        for (byte[] value : operands.evaluate(bindings, subject.name())) {
-            if (Term.isUnset(value) && operator == Operator.IN) {
-                continue;
-            }
-            boolean needsValue = Comparison.isOrdering(operator)
-                    || operator == Operator.CONTAINS
-                    || operator == Operator.CONTAINS_KEY;
-            if (needsValue || value != null) {
-                bindings.reportIfAbsent(value, subject.name());
-            }
-            if (Comparison.isOrdering(operator)
-                    && Comparison.isEmptyMultiCellCollection(subject.type(), ByteView.ofNullable(value))) {
-                throw invalid("Invalid comparison with an empty collection for operator " + operator);
-            }
-            bound.add(Operand.of(value));
-        }
+        List<Operand> bound = operands.bind(bindings, subject.name());
+        ConditionCompiler.checkOperands(bound, operator, subject.name(), subject.type(), bindings);
         return new Check(statementIndex, subject.bindReference(bindings, rowIndex), operator, bound, mutationCount);
     }
 }

@@ -10,13 +10,9 @@ import io.rondo.cql.syntax.Expression;
 import io.rondo.cql.term.Bindings;
 import io.rondo.cql.term.Term;
 import io.rondo.cql.term.TermCompiler;
-import io.rondo.cql.type.CollectionType;
 import io.rondo.cql.type.DataType;
 import io.rondo.cql.type.Elements;
-import io.rondo.cql.type.ListType;
-import io.rondo.cql.type.NanValues;
 import io.rondo.cql.type.NativeType;
-import io.rondo.cql.type.SetType;
 import io.rondo.cql.type.UserType;
 import io.rondo.cql.type.Values;
 import org.jspecify.annotations.Nullable;
@@ -46,11 +42,7 @@ record ColumnPath(Column column, @Nullable Term key, String name, DataType type)
     }
 
     ColumnPath selectElement(TermCompiler compiler, Expression keyExpression) {
-        if (key != null || !(type instanceof CollectionType)) {
-            throw invalid("Invalid element access on %s of type %s".formatted(name, type));
-        }
-        String keyName = (type instanceof ListType ? "idx(" : type instanceof SetType ? "value(" : "key(") + name + ")";
-        Term keyTerm = compiler.compile(keyExpression, keyName, Elements.getKeyType(type));
+        Term keyTerm = compiler.compileElementKey(keyExpression, name, type);
         return new ColumnPath(
                 column, keyTerm, "value(" + name + ")", type.getSubtypes().getLast());
     }
@@ -72,15 +64,7 @@ record ColumnPath(Column column, @Nullable Term key, String name, DataType type)
     }
 
     byte @Nullable [] bindKey(Bindings bindings) {
-        if (key == null) {
-            return null;
-        }
-        byte[] value = key.evaluateNonNull(bindings, "the index or key of " + column.name());
-        if (column.type() instanceof ListType && Values.toLong(value) < 0) {
-            throw invalid("Invalid negative list index " + Values.toLong(value) + " for " + column.name());
-        }
-        NanValues.checkSortKey(Elements.getKeyType(column.type()), value);
-        return value;
+        return key == null ? null : key.evaluateElementKey(bindings, column.type(), column.name());
     }
 
     ColumnReference bindReference(Bindings bindings, int rowIndex) {

@@ -2,9 +2,9 @@ package io.rondo.cql.write;
 
 import static io.rondo.cql.CqlException.invalid;
 
-import io.rondo.cql.CqlException;
 import io.rondo.cql.command.Operand;
 import io.rondo.cql.command.Operation;
+import io.rondo.cql.function.Instants;
 import io.rondo.cql.plan.Execution;
 import io.rondo.cql.row.Limits;
 import io.rondo.cql.schema.Column;
@@ -23,15 +23,21 @@ import io.rondo.protocol.bytes.ByteView;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
-import java.util.stream.Stream;
 
-/** A planned {@link Operation}. */
-record ColumnUpdate(Operation.Kind kind, ColumnPath target, Function<Bindings, Operand> operand) {
+/** A planned {@link Operation}. {@code calculates} tells whether its operand does arithmetic on stored values. */
+record ColumnUpdate(Operation.Kind kind, ColumnPath target, Function<Bindings, Operand> operand, boolean calculates) {
     static ColumnUpdate ofValue(ColumnPath target, Term value) {
-        return ofValue(target, bindings -> Operand.of(value.evaluateOrUnset(bindings)));
+        return ofValue(target, value::bindOrUnset, false);
     }
 
-    static ColumnUpdate ofValue(ColumnPath target, Function<Bindings, Operand> operand) {
+    /** Compiles the value of an assignment or an INSERT. */
+    static ColumnUpdate compileValue(TermCompiler compiler, ColumnPath target, Expression value) {
+        int arithmeticCount = compiler.getStoredArithmeticCount();
+        Term term = compiler.compile(value, target.name(), target.type());
+        return ofValue(target, term::bindOrUnset, compiler.getStoredArithmeticCount() > arithmeticCount);
+    }
+
+    private static ColumnUpdate ofValue(ColumnPath target, Function<Bindings, Operand> operand, boolean calculates) {
         Column column = target.column();
         if (column.isPrimaryKey()) {
             throw invalid("PRIMARY KEY part " + column.name() + " cannot be set or deleted");
@@ -40,7 +46,7 @@ record ColumnUpdate(Operation.Kind kind, ColumnPath target, Function<Bindings, O
             throw invalid("Column " + column.name() + " is frozen, so it can only be written as a whole");
         }
         return new ColumnUpdate(
-                target.key() == null ? Operation.Kind.SET : Operation.Kind.SET_ELEMENT, target, operand);
+                target.key() == null ? Operation.Kind.SET : Operation.Kind.SET_ELEMENT, target, operand, calculates);
     }
 
     /** As in Cassandra, an unset list index deletes nothing, whereas an unset map key is an error. */
@@ -50,37 +56,40 @@ record ColumnUpdate(Operation.Kind kind, ColumnPath target, Function<Bindings, O
                 target,
                 bindings -> index != null && Term.isUnset(index.evaluateOrUnset(bindings))
                         ? Operand.of(Execution.UNSET)
-                        : Operand.NULL);
+                        : Operand.NULL,
+                false);
     }
 
     /** Compiles an assignment. {@code a = a + x - y} becomes one update for each operator. */
-    static List<ColumnUpdate> compile(TermCompiler compiler, Lets lets, DataStatement.Assignment assignment) {
+    static List<ColumnUpdate> compile(TermCompiler compiler, DataStatement.Assignment assignment) {
         ColumnPath target = ColumnPath.compile(compiler, assignment.target());
         if (target.key() != null && target.column().type() instanceof SetType) {
             throw invalid("An element of the set " + target.column().name() + " cannot be assigned");
         }
         List<ColumnUpdate> updates = new ArrayList<>();
-        if (target.key() == null && readsRow(assignment.value(), lets)) {
-            addSteps(compiler, lets, target, assignment.value(), updates);
+        if (target.key() == null
+                && assignment.value() instanceof Expression.Arithmetic
+                && isChain(compiler, target, assignment.value())) {
+            addSteps(compiler, target, assignment.value(), updates);
         } else if (target.type() == NativeType.COUNTER) {
             throw invalid("Counter column " + target.name() + " can only be incremented or decremented");
         } else {
-            updates.add(
-                    ofValue(target, lets.compileOperand(compiler, assignment.value(), target.name(), target.type())));
+            updates.add(compileValue(compiler, target, assignment.value()));
         }
         return updates;
     }
 
     /** Whether repeating this update on a numeric column changes the value again. Counters are exempt. */
     boolean isArithmetic() {
-        return kind != Operation.Kind.SET
-                && target.column().type() instanceof NativeType type
-                && type != NativeType.COUNTER;
+        return calculates
+                || (kind != Operation.Kind.SET
+                        && target.column().type() instanceof NativeType type
+                        && type != NativeType.COUNTER);
     }
 
     /** Whether the stored value decides if this update ends in an error, which then reveals it. */
     boolean revealsStoredValue() {
-        return isArithmetic()
+        return (isArithmetic() && !calculates)
                 || (kind == Operation.Kind.SET_ELEMENT && target.column().type() instanceof ListType);
     }
 
@@ -100,44 +109,56 @@ record ColumnUpdate(Operation.Kind kind, ColumnPath target, Function<Bindings, O
         if (constant != null) {
             Limits.checkValueSize(target.type(), constant);
         }
-        operations.add(new Operation(kind, column.id(), column.type(), target.bindKey(bindings), bound));
+        Term key = target.key();
+        operations.add(
+                key != null && key.isDeferred()
+                        ? new Operation(kind, column.id(), column.type(), null, bound, key.bind(bindings))
+                        : new Operation(kind, column.id(), column.type(), target.bindKey(bindings), bound));
     }
 
-    /** Whether {@code value} is arithmetic with a column or a LET reference among its operands. */
-    private static boolean readsRow(Expression value, Lets lets) {
-        return value instanceof Expression.Arithmetic arithmetic
-                && Stream.of(arithmetic.left(), arithmetic.right())
-                        .anyMatch(operand -> operand instanceof Expression.Identifier
-                                || lets.isReference(operand)
-                                || readsRow(operand, lets));
+    /**
+     * Whether {@code value} applies operators in turn to the target, or to a value of its type from a LET. Such a chain becomes
+     * operations, which keep the other elements of a collection as they are, and which release 0.6.0 can execute.
+     */
+    private static boolean isChain(TermCompiler compiler, ColumnPath target, Expression value) {
+        DataType type = target.type();
+        if (!(value instanceof Expression.Arithmetic(Expression left, char operator, Expression right))) {
+            return isTarget(target, value)
+                    || (Lets.findPlainReference(compiler, value) != null
+                            && compiler.compileInferred(value, target.name(), null)
+                                    .type()
+                                    .freeze()
+                                    .equals(type.freeze()));
+        }
+        if (type instanceof NativeType scalar && (scalar.isString() || Instants.isInstant(scalar))) {
+            return false;
+        }
+        return (type instanceof CollectionType && operator == '+' && isTarget(target, right))
+                || isChain(compiler, target, left);
+    }
+
+    private static boolean isTarget(ColumnPath target, Expression value) {
+        return value instanceof Expression.Identifier(String name) && name.equals(target.name());
     }
 
     private static void addSteps(
-            TermCompiler compiler, Lets lets, ColumnPath target, Expression value, List<ColumnUpdate> updates) {
-        Expression self = new Expression.Identifier(target.name());
-        if (value.equals(self)) {
-            return;
-        }
-        if (lets.isReference(value)) {
-            updates.add(ofValue(target, lets.compileOperand(compiler, value, target.name(), target.type())));
-            return;
-        }
+            TermCompiler compiler, ColumnPath target, Expression value, List<ColumnUpdate> updates) {
         if (!(value instanceof Expression.Arithmetic(Expression left, char operator, Expression right))) {
-            throw CqlException.syntax(
-                    "Only expressions of the form %1$s = %1$s + <value> can read a column".formatted(target.name()));
-        }
-        if (operator == '+' && right.equals(self) && target.type() instanceof ListType) {
-            updates.add(createStep(compiler, lets, target, Operation.Kind.PREPEND, left));
-        } else if (operator == '+' && right.equals(self)) {
-            throw invalid("Only a list can be prepended to; %s has type %s".formatted(target.name(), target.type()));
+            if (!isTarget(target, value)) {
+                updates.add(compileValue(compiler, target, value));
+            }
+        } else if (operator != '+' || !isTarget(target, right) || !(target.type() instanceof CollectionType)) {
+            addSteps(compiler, target, left, updates);
+            updates.add(createStep(compiler, target, Operation.Kind.ofOperator(operator), right));
+        } else if (target.type() instanceof ListType) {
+            updates.add(createStep(compiler, target, Operation.Kind.PREPEND, left));
         } else {
-            addSteps(compiler, lets, target, left, updates);
-            updates.add(createStep(compiler, lets, target, Operation.Kind.ofOperator(operator), right));
+            throw invalid("Only a list can be prepended to; %s has type %s".formatted(target.name(), target.type()));
         }
     }
 
     private static ColumnUpdate createStep(
-            TermCompiler compiler, Lets lets, ColumnPath target, Operation.Kind kind, Expression operand) {
+            TermCompiler compiler, ColumnPath target, Operation.Kind kind, Expression operand) {
         DataType type = target.type();
         boolean isAdditive =
                 kind == Operation.Kind.ADD || kind == Operation.Kind.SUBTRACT || kind == Operation.Kind.PREPEND;
@@ -149,6 +170,7 @@ record ColumnUpdate(Operation.Kind kind, ColumnPath target, Function<Bindings, O
         }
         DataType operandType =
                 type instanceof MapType map && kind == Operation.Kind.SUBTRACT ? new SetType(map.key(), false) : type;
-        return new ColumnUpdate(kind, target, lets.compileOperand(compiler, operand, target.name(), operandType));
+        return new ColumnUpdate(
+                kind, target, compiler.compile(operand, target.name(), operandType)::bindOrUnset, false);
     }
 }

@@ -19,7 +19,6 @@ import io.rondo.protocol.bytes.ByteView;
 import io.rondo.protocol.ring.ClockGaps;
 import io.rondo.protocol.row.Keys;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Set;
@@ -136,10 +135,6 @@ final class ConditionalResults {
 
     /** The columns that conditions test; in each statement, regular before static ones. */
     private static Stream<Column> getSubjects(List<WriteStatement> statements) {
-        return statements.stream()
-                .flatMap(statement -> statement.conditions().stream()
-                        .sorted(Comparator.comparing(
-                                condition -> condition.subject().isStatic())))
-                .map(condition -> condition.subject().column());
+        return statements.stream().flatMap(WriteStatement::streamTestedColumns);
     }
 }

@@ -3,6 +3,7 @@ package io.rondo.cql.write;
 import static java.util.Objects.requireNonNull;
 
 import io.rondo.cql.CqlException;
+import io.rondo.cql.Features;
 import io.rondo.cql.bytes.ThreadCache;
 import io.rondo.cql.bytes.Writers;
 import io.rondo.cql.command.Check;
@@ -52,7 +53,7 @@ final class ProgramBuilder implements Bindings.ErrorCollector {
     private int letRowCount;
     private int locatedRowCount;
     private boolean needsLogic;
-    private ReadCommand selection = ReadCommand.EMPTY;
+    private final List<Span> selection = new ArrayList<>();
     private @Nullable CqlException firstError;
 
     /** A lower bound on the encoded size of the program. */
@@ -110,6 +111,10 @@ final class ProgramBuilder implements Bindings.ErrorCollector {
             addComputedPart(check.condition()::write);
         }
         checks.add(check);
+    }
+
+    byte[] getRowKey(int rowIndex) {
+        return rows.get(rowIndex).key();
     }
 
     int getMutationCount() {
@@ -182,9 +187,18 @@ final class ProgramBuilder implements Bindings.ErrorCollector {
         returnedValues.add(value);
     }
 
-    void setSelection(List<Span> spans) {
-        spans.forEach(span -> addToken(span.getFirstToken()));
-        selection = new ReadCommand(spans);
+    int getReturnedValueCount() {
+        return returnedValues.size();
+    }
+
+    /** Returns the index of the first of {@code spans} in the selection. */
+    int addSelection(List<Span> spans) {
+        for (Span span : spans) {
+            addToken(span.getFirstToken());
+            addPart(span.start().length + getLength(span.end()));
+        }
+        selection.addAll(spans);
+        return selection.size() - spans.size();
     }
 
     /** Makes {@code token} one of the request's. The first one routes the request. */
@@ -210,7 +224,7 @@ final class ProgramBuilder implements Bindings.ErrorCollector {
                 drain(mutations),
                 returnedColumnIds,
                 alwaysReturnsRows,
-                selection,
+                selection.isEmpty() ? ReadCommand.EMPTY : new ReadCommand(drain(selection)),
                 firstError,
                 null,
                 logic);
@@ -222,12 +236,14 @@ final class ProgramBuilder implements Bindings.ErrorCollector {
         encodedBytes = 0;
         uncountedHeapBytes = 0;
         tokens.clear();
-        selection = ReadCommand.EMPTY;
+
         CACHE.release(this);
         return program;
     }
 
     private ProgramLogic buildLogic() {
+        Features.checkAvailable(
+                requireNonNull(execution).getCluster().getFeatureLevel(), "Computing with stored values, OR, NOT, ELSE or LIMIT 1");
         if (branches.isEmpty()) {
             finishBranch(Operand.of(Values.ofBoolean(true)));
         }

@@ -1,7 +1,5 @@
 package io.rondo.cql.write;
 
-import static io.rondo.cql.CqlException.invalid;
-
 import io.rondo.cql.command.Check;
 import io.rondo.cql.command.ColumnReference;
 import io.rondo.cql.command.Operation;
@@ -20,9 +18,11 @@ import io.rondo.cql.where.ClusteringRestrictions;
 import io.rondo.cql.where.WhereClause;
 import io.rondo.protocol.row.Span;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param isStaticOnly whether the statement names no row but the static one
  * @param jsonParser for INSERT JSON, computes the values of the columns
+ * @param computed null unless the statement reads its own row, or computes its clustering key or its TTL
  */
 record WriteStatement(
         Kind kind,
@@ -43,7 +44,8 @@ record WriteStatement(
         boolean hasArithmetic,
         @Nullable Term ttl,
         @Nullable Term requestId,
-        @Nullable Function<Bindings, List<byte @Nullable []>> jsonParser) {
+        @Nullable Function<Bindings, List<byte @Nullable []>> jsonParser,
+        @Nullable ComputedWrite computed) {
 
     private static final Operation MARK_ROW = Operation.ofCell(Cell.ROW_MARKER, new byte[0]);
     private static final List<Slice> WHOLE_PARTITION = List.of(Slice.WHOLE_PARTITION);
@@ -60,6 +62,14 @@ record WriteStatement(
         return conditionKind != Condition.Kind.NONE;
     }
 
+    /** The columns that the condition reads; regular before static ones. */
+    Stream<Column> streamTestedColumns() {
+        Stream<Column> columns = computed != null
+                ? computed.testedColumns().stream()
+                : conditions.stream().map(condition -> condition.subject().column());
+        return columns.sorted(Comparator.comparing(column -> column.kind() == Column.Kind.STATIC));
+    }
+
     boolean isOnCounterTable() {
         return layout.hasCounters();
     }
@@ -67,6 +77,10 @@ record WriteStatement(
     /** Adds this statement to {@code program}. With {@code returnsRows}, a failed condition reports what it read. */
     void bind(Bindings bindings, ProgramBuilder program, int statementIndex, boolean returnsRows) {
         bindJson(bindings);
+        if (computed != null) {
+            computed.bind(this, bindings, program, statementIndex, returnsRows);
+            return;
+        }
         int earlierMutationCount = program.getMutationCount();
         int ttlSeconds = bindTtlSeconds(bindings);
         List<Operation> staticOperations = bindOperations(bindings, staticUpdates, false);
@@ -139,7 +153,7 @@ record WriteStatement(
         return false;
     }
 
-    private List<Slice> bindSlices(Bindings bindings) {
+    List<Slice> bindSlices(Bindings bindings) {
         if (isStaticOnly) {
             return List.of();
         }
@@ -170,7 +184,7 @@ record WriteStatement(
         }
     }
 
-    private boolean hasArithmeticOn(Column column) {
+    boolean hasArithmeticOn(Column column) {
         for (ColumnUpdate update : column.kind() == Column.Kind.STATIC ? staticUpdates : rowUpdates) {
             if (update.isArithmetic() && update.target().column().id() == column.id()) {
                 return true;
@@ -180,7 +194,7 @@ record WriteStatement(
     }
 
     /** Returns the function from the key of a row to its operations. */
-    private Function<byte[], List<Operation>> bindExactClustering(List<Operation> operations, Bindings bindings) {
+    Function<byte[], List<Operation>> bindExactClustering(List<Operation> operations, Bindings bindings) {
         if (!layout.needsExactClustering() || operations.isEmpty()) {
             return _ -> operations;
         }
@@ -192,7 +206,7 @@ record WriteStatement(
         };
     }
 
-    private static List<Operation> bindOperations(Bindings bindings, List<ColumnUpdate> updates, boolean marksRow) {
+    static List<Operation> bindOperations(Bindings bindings, List<ColumnUpdate> updates, boolean marksRow) {
         if (updates.isEmpty() && !marksRow) {
             return List.of();
         }
@@ -206,15 +220,11 @@ record WriteStatement(
         return operations;
     }
 
-    private int bindTtlSeconds(Bindings bindings) {
+    int bindTtlSeconds(Bindings bindings) {
         byte[] value = ttl == null ? Execution.UNSET : ttl.evaluateOrUnset(bindings);
         if (Term.isUnset(value)) {
             return layout.table().defaultTtlSeconds();
         }
-        long seconds = value == null ? 0 : Values.toLong(value);
-        if (seconds < 0 || seconds > Limits.MAX_TTL_SECONDS) {
-            throw invalid("A TTL must be from 0 to %d seconds, got %d".formatted(Limits.MAX_TTL_SECONDS, seconds));
-        }
-        return (int) seconds;
+        return value == null ? 0 : Limits.checkTtl(Values.toLong(value));
     }
 }

@@ -15,6 +15,7 @@ import io.rondo.cql.term.Bindings;
 import io.rondo.cql.term.Term;
 import io.rondo.cql.term.TermCompiler;
 import io.rondo.cql.type.NativeType;
+import io.rondo.cql.where.ComputedKeys;
 import io.rondo.cql.where.WhereClause;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -30,6 +31,9 @@ final class WriteStatementCompiler {
     private final TermCompiler compiler;
     private final TableLayout layout;
     private final Lets lets;
+    private final OwnColumns readColumns;
+    private final TermCompiler keyCompiler;
+    private final TermCompiler valueCompiler;
     private final List<ColumnUpdate> updates = new ArrayList<>();
     private @Nullable JsonColumns jsonColumns;
     private @Nullable Function<Bindings, List<byte @Nullable []>> jsonParser;
@@ -38,6 +42,9 @@ final class WriteStatementCompiler {
         this.compiler = compiler;
         this.layout = compiler.getLayout();
         this.lets = lets;
+        readColumns = new OwnColumns(layout, lets);
+        keyCompiler = compiler.forStoredColumns(lets);
+        valueCompiler = compiler.forStoredColumns(readColumns);
     }
 
     static WriteStatement compile(TermCompiler compiler, Lets lets, DataStatement.Modification statement) {
@@ -60,9 +67,14 @@ final class WriteStatementCompiler {
             case DataStatement.Delete delete when delete.targets().isEmpty() -> WriteStatement.Kind.DELETE_ROWS;
             default -> WriteStatement.Kind.UPDATE;
         };
-        List<ColumnCondition> conditions = statement.condition().relations().stream()
-                .map(relation -> ColumnCondition.compile(compiler, relation))
-                .toList();
+        Expression ttlSyntax = statement.using().ttl();
+        Term ttl = ttlSyntax == null ? null : valueCompiler.compile(ttlSyntax, "[ttl]", NativeType.INT);
+        ComputedWrite computed = compileComputedParts(statement.condition().relations(), where, ttl);
+        List<ColumnCondition> conditions = computed != null
+                ? List.of()
+                : statement.condition().relations().stream()
+                        .map(relation -> ColumnCondition.compile(compiler, relation))
+                        .toList();
         List<ColumnUpdate> staticUpdates = jsonColumns != null
                 ? jsonColumns.staticUpdates()
                 : updates.stream().filter(update -> update.target().isStatic()).toList();
@@ -71,9 +83,10 @@ final class WriteStatementCompiler {
                 : updates.stream().filter(update -> !update.target().isStatic()).toList();
         boolean isStaticOnly = !staticUpdates.isEmpty()
                 && rowUpdates.isEmpty()
+                && (computed == null || !computed.readsClusteredRow())
                 && conditions.stream().allMatch(condition -> condition.subject().isStatic())
                 && (kind != WriteStatement.Kind.INSERT || !where.restricts(Column.Kind.CLUSTERING));
-        Expression ttl = statement.using().ttl();
+
         WriteStatement compiled = new WriteStatement(
                 kind,
                 layout,
@@ -84,11 +97,14 @@ final class WriteStatementCompiler {
                 conditions,
                 isStaticOnly,
                 updates.stream().anyMatch(ColumnUpdate::isArithmetic),
-                ttl == null ? null : compiler.compile(ttl, "[ttl]", NativeType.INT),
+                ttl,
                 compileRequestId(compiler, statement.using()),
-                jsonParser);
+                jsonParser,
+                computed);
         checkKeys(compiled);
-        if (compiled.isConditional() || updates.stream().anyMatch(ColumnUpdate::revealsStoredValue)) {
+        if (compiled.isConditional()
+                || !readColumns.columns().isEmpty()
+                || updates.stream().anyMatch(ColumnUpdate::revealsStoredValue)) {
             compiler.getSchema().addRevealedTable(layout.table());
         }
         if (compiled.isConditional() && conditions.isEmpty()) {
@@ -99,6 +115,31 @@ final class WriteStatementCompiler {
             throw invalid("A table with counters takes no INSERT, condition or TTL");
         }
         return compiled;
+    }
+
+    /** Null if the statement needs no {@link ComputedWrite}. */
+    private @Nullable ComputedWrite compileComputedParts(
+            List<Relation> conjuncts, WhereClause where, @Nullable Term ttl) {
+        boolean hasComputedKey = ComputedKeys.isComputed(where.getClustering());
+        if (hasComputedKey) {
+            ComputedKeys.checkLocatable(where.getClustering());
+        } else if (readColumns.columns().isEmpty()
+                && (ttl == null || !ttl.isDeferred())
+                && conjuncts.stream().allMatch(ColumnCondition::matches)) {
+            return null;
+        }
+        compiler.getSchema().recordNewFeature("An expression on stored values");
+        OwnColumns tested = new OwnColumns(layout, lets);
+        Term condition = conjuncts.isEmpty()
+                ? null
+                : new ConditionCompiler(compiler.forStoredColumns(tested), lets, true).compileConjunction(conjuncts);
+        ComputedWrite computed = new ComputedWrite(readColumns.columns(), condition, tested.columns(), hasComputedKey);
+        if (computed.readsClusteredRow()
+                && where.hasIn(Column.Kind.CLUSTERING)
+                && updates.stream().anyMatch(update -> update.target().isStatic())) {
+            throw invalid("A statement that reads the columns of several rows cannot write a static column");
+        }
+        return computed;
     }
 
     private WhereClause compileInsert(DataStatement.Insert insert) {
@@ -115,11 +156,10 @@ final class WriteStatementCompiler {
             if (column.isPrimaryKey()) {
                 key.add(new Relation(new Expression.Identifier(column.name()), Relation.Operator.EQUAL, value));
             } else {
-                updates.add(ColumnUpdate.ofValue(
-                        ColumnPath.of(column), lets.compileOperand(compiler, value, column.name(), column.type())));
+                updates.add(ColumnUpdate.compileValue(valueCompiler, ColumnPath.of(column), value));
             }
         }
-        return WhereClause.compile(compiler, key);
+        return WhereClause.compile(keyCompiler, key);
     }
 
     private WhereClause compileInsertJson(DataStatement.InsertJson insert) {
@@ -135,7 +175,7 @@ final class WriteStatementCompiler {
     private WhereClause compileUpdate(DataStatement.Update update) {
         Map<Column, Boolean> isReplacedByColumn = new HashMap<>();
         for (DataStatement.Assignment assignment : update.assignments()) {
-            List<ColumnUpdate> steps = ColumnUpdate.compile(compiler, lets, assignment);
+            List<ColumnUpdate> steps = ColumnUpdate.compile(valueCompiler, assignment);
             Column column = steps.getFirst().target().column();
             boolean isReplaced = steps.getFirst().kind() == Operation.Kind.SET;
             Boolean wasReplaced = isReplacedByColumn.put(column, isReplaced);
@@ -144,14 +184,14 @@ final class WriteStatementCompiler {
             }
             updates.addAll(steps);
         }
-        return WhereClause.compile(compiler, update.where());
+        return WhereClause.compile(keyCompiler, update.where());
     }
 
     private WhereClause compileDelete(DataStatement.Delete delete) {
         for (Expression target : delete.targets()) {
-            updates.add(ColumnUpdate.ofDeletion(ColumnPath.compile(compiler, target)));
+            updates.add(ColumnUpdate.ofDeletion(ColumnPath.compile(valueCompiler, target)));
         }
-        return WhereClause.compile(compiler, delete.where());
+        return WhereClause.compile(keyCompiler, delete.where());
     }
 
     private void checkKeys(WriteStatement statement) {

@@ -1,0 +1,98 @@
+package io.rondo.cql.where;
+
+import static io.rondo.cql.CqlException.invalid;
+import static io.rondo.cql.CqlException.unsupported;
+
+import io.rondo.cql.CqlException;
+import io.rondo.cql.command.Operand;
+import io.rondo.cql.command.RowLocator;
+import io.rondo.cql.command.RowLocator.KeyRestriction;
+import io.rondo.cql.row.Limits;
+import io.rondo.cql.row.Slice;
+import io.rondo.cql.schema.Column;
+import io.rondo.cql.syntax.Relation.Operator;
+import io.rondo.cql.term.Bindings;
+import io.rondo.cql.term.Term;
+import io.rondo.protocol.bytes.ByteView;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Turns restrictions on the clustering key into {@link RowLocator}s, which the command evaluates. */
+public final class ComputedKeys {
+    private ComputedKeys() {}
+
+    /** Whether {@code clustering} depends on stored values. */
+    public static boolean isComputed(ClusteringRestrictions clustering) {
+        return streamRestrictions(clustering).anyMatch(ComputedKeys::isDeferred);
+    }
+
+    /** Refuses what no locator can express. */
+    public static void checkLocatable(ClusteringRestrictions clustering) {
+        if (streamRestrictions(clustering).anyMatch(Restriction::isTuple)) {
+            throw createTupleError();
+        }
+    }
+
+    /** One locator for each combination of the values of IN. */
+    public static List<RowLocator> bindLocators(
+            ClusteringRestrictions clustering, RowLocator.Kind kind, Bindings bindings) {
+        List<List<KeyRestriction>> combinations = List.of(List.of());
+        for (Restriction restriction : streamRestrictions(clustering).toList()) {
+            List<KeyRestriction> alternatives = bindAlternatives(restriction, bindings);
+            long rowCount = (long) combinations.size() * alternatives.size();
+            Limits.check("number of rows that IN selects", rowCount, Limits.MAX_LOCATED_ROWS);
+            List<List<KeyRestriction>> extended = new ArrayList<>((int) rowCount);
+            for (List<KeyRestriction> prefix : combinations) {
+                for (KeyRestriction alternative : alternatives) {
+                    extended.add(new ArrayList<>(prefix));
+                    extended.getLast().add(alternative);
+                }
+            }
+            combinations = extended;
+        }
+        return combinations.stream()
+                .map(restrictions -> new RowLocator(kind, restrictions))
+                .toList();
+    }
+
+    /** The replicas of a request must be known before it reads anything. */
+    static void checkPartitionKey(Restriction restriction) {
+        if (isDeferred(restriction)) {
+            throw invalid(
+                    "The partition key column " + restriction.getFirstColumn().name()
+                            + " cannot depend on a stored value. Read the value first, bind it, and test in the IF of the"
+                            + " transaction that it is unchanged");
+        }
+    }
+
+    static CqlException createTupleError() {
+        return unsupported(
+                "a multi-column relation together with a stored value or LIMIT 1; restrict each column by itself");
+    }
+
+    private static List<KeyRestriction> bindAlternatives(Restriction restriction, Bindings bindings) {
+        Column column = restriction.getFirstColumn();
+        Operator operator = restriction.isEnumeration() ? Operator.EQUAL : restriction.operator();
+        List<KeyRestriction> alternatives = new ArrayList<>(1);
+        for (Operand value : restriction.operands().bind(bindings, column.name())) {
+            if (value instanceof Operand.Constant) {
+                // Decoding the command encodes this value, and must not fail.
+                Slice.append(
+                        new byte[0],
+                        column,
+                        Term.checkPresent(ByteView.toNullableArray(value.constant()), column.name()));
+            }
+            alternatives.add(new KeyRestriction(column, operator, value));
+        }
+        return alternatives;
+    }
+
+    private static boolean isDeferred(Restriction restriction) {
+        return restriction.operands().terms().stream().anyMatch(Term::isDeferred);
+    }
+
+    private static Stream<Restriction> streamRestrictions(ClusteringRestrictions clustering) {
+        return Stream.concat(clustering.enumerations().stream(), clustering.bounds().stream());
+    }
+}

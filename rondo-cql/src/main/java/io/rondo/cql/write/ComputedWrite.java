@@ -1,0 +1,177 @@
+package io.rondo.cql.write;
+
+import io.rondo.cql.command.Check;
+import io.rondo.cql.command.ColumnReference;
+import io.rondo.cql.command.Operand;
+import io.rondo.cql.command.Operation;
+import io.rondo.cql.command.RowLocator;
+import io.rondo.cql.row.Partition;
+import io.rondo.cql.row.Slice;
+import io.rondo.cql.row.TableLayout;
+import io.rondo.cql.schema.Column;
+import io.rondo.cql.syntax.DataStatement.Condition;
+import io.rondo.cql.term.Bindings;
+import io.rondo.cql.term.StoredColumn;
+import io.rondo.cql.term.Term;
+import io.rondo.cql.where.ClusteringRestrictions;
+import io.rondo.cql.where.ComputedKeys;
+import io.rondo.protocol.row.Span;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Binds a {@link WriteStatement} that reads its own row, or computes its clustering key or its TTL. Its expressions refer to the index
+ * of the row, so they are bound once for each row.
+ *
+ * @param readColumns those that its values and its TTL read
+ * @param condition replaces {@link WriteStatement#conditions}
+ * @param testedColumns those that {@code condition} reads
+ */
+record ComputedWrite(
+        Set<Column> readColumns, @Nullable Term condition, Set<Column> testedColumns, boolean hasComputedKey) {
+    private record OwnRow(int staticIndex, int rowIndex, ToIntFunction<Column> mutationCounts)
+            implements StoredColumn.OwnRow {
+        @Override
+        public int getRowIndex(Column column) {
+            return column.kind() == Column.Kind.STATIC ? staticIndex : rowIndex;
+        }
+
+        @Override
+        public int getMutationCount(Column column) {
+            return mutationCounts.applyAsInt(column);
+        }
+    }
+
+    private static final int NO_ROW = -1;
+
+    boolean readsClusteredRow() {
+        return hasClusteredColumn(readColumns) || hasClusteredColumn(testedColumns);
+    }
+
+    /** See {@link WriteStatement#bind}. */
+    void bind(
+            WriteStatement statement,
+            Bindings bindings,
+            ProgramBuilder program,
+            int statementIndex,
+            boolean returnsRows) {
+        new Binder(
+                        this,
+                        statement,
+                        bindings,
+                        program,
+                        statementIndex,
+                        returnsRows && statement.isConditional(),
+                        program.getMutationCount())
+                .bindPartitions();
+    }
+
+    private boolean readsStaticRow() {
+        return hasKind(readColumns, Column.Kind.STATIC) || hasKind(testedColumns, Column.Kind.STATIC);
+    }
+
+    private static boolean hasClusteredColumn(Set<Column> columns) {
+        return hasKind(columns, Column.Kind.REGULAR) || hasKind(columns, Column.Kind.CLUSTERING);
+    }
+
+    private static boolean hasKind(Set<Column> columns, Column.Kind kind) {
+        return !columns.isEmpty() && columns.stream().anyMatch(column -> column.kind() == kind);
+    }
+
+    private record Binder(
+            ComputedWrite write,
+            WriteStatement statement,
+            Bindings bindings,
+            ProgramBuilder program,
+            int statementIndex,
+            boolean isReturned,
+            int earlierMutationCount) {
+        void bindPartitions() {
+            TableLayout layout = statement.layout();
+            boolean deletesRows = statement.kind() == WriteStatement.Kind.DELETE_ROWS;
+            List<RowLocator> locators = write.hasComputedKey ? bindLocators() : List.of();
+            List<Slice> slices = write.hasComputedKey ? List.of() : statement.bindSlices(bindings);
+            boolean usesStaticRow = !statement.staticUpdates().isEmpty() || write.readsStaticRow();
+            for (Partition partition : statement.where().bindPartitions(bindings)) {
+                program.addToken(partition.token());
+                int staticIndex = usesStaticRow
+                        ? program.addRow(layout, partition.getKey(Slice.STATIC_ROW.start()), isReturned)
+                        : NO_ROW;
+                IntArrayList rowIndexes = new IntArrayList(1);
+                if (statement.isStaticOnly()) {
+                    rowIndexes.add(staticIndex);
+                }
+                for (RowLocator locator : locators) {
+                    if (deletesRows) {
+                        program.addDelete(partition, locator);
+                    } else {
+                        rowIndexes.add(program.addRow(layout, partition, locator));
+                    }
+                }
+                for (Slice slice : slices) {
+                    Span span = partition.getSpan(slice);
+                    if (deletesRows) {
+                        program.addDelete(span);
+                    }
+                    if (!deletesRows || statement.isConditional()) {
+                        rowIndexes.add(program.addRow(layout, span.start(), isReturned));
+                    }
+                }
+                for (int index = 0; index < rowIndexes.size(); index++) {
+                    addUpdates(staticIndex, rowIndexes.getInt(index), index == 0);
+                    addCheck(staticIndex, rowIndexes.getInt(index));
+                }
+            }
+        }
+
+        private List<RowLocator> bindLocators() {
+            ClusteringRestrictions clustering = statement.where().getClustering();
+            RowLocator.Kind rowKind = statement.layout().needsExactClustering()
+                    ? RowLocator.Kind.ROW_WITH_EXACT_CLUSTERING
+                    : RowLocator.Kind.ROW;
+            return ComputedKeys.bindLocators(
+                    clustering, clustering.namesRows() ? rowKind : RowLocator.Kind.SLICE, bindings);
+        }
+
+        private void addUpdates(int staticIndex, int rowIndex, boolean includesStaticRow) {
+            bindings.setOwnRow(new OwnRow(staticIndex, rowIndex, _ -> earlierMutationCount));
+            Term ttl = statement.ttl();
+            Operand computedTtl = ttl != null && ttl.isDeferred() ? ttl.bind(bindings) : null;
+            int ttlSeconds = computedTtl == null ? statement.bindTtlSeconds(bindings) : 0;
+            List<Operation> staticOperations = WriteStatement.bindOperations(
+                    bindings, includesStaticRow ? statement.staticUpdates() : List.of(), false);
+            if (!staticOperations.isEmpty()) {
+                program.addUpdate(staticIndex, ttlSeconds, computedTtl, staticOperations);
+            }
+            List<Operation> operations = WriteStatement.bindOperations(
+                    bindings, statement.rowUpdates(), statement.kind() == WriteStatement.Kind.INSERT);
+            if (!write.hasComputedKey) {
+                operations = statement.bindExactClustering(operations, bindings).apply(program.getRowKey(rowIndex));
+            }
+            if (!operations.isEmpty()) {
+                program.addUpdate(rowIndex, ttlSeconds, computedTtl, operations);
+            }
+        }
+
+        private void addCheck(int staticIndex, int rowIndex) {
+            if (write.condition != null) {
+                // The condition of a debit must test the value from which it subtracts.
+                bindings.setOwnRow(new OwnRow(
+                        staticIndex,
+                        rowIndex,
+                        column -> write.readColumns.contains(column) || statement.hasArithmeticOn(column)
+                                ? earlierMutationCount
+                                : 0));
+                program.addCheck(new Check(statementIndex, write.condition.bind(bindings), 0));
+            } else if (statement.isConditional()) {
+                program.addCheck(Check.ofPresence(
+                        statementIndex,
+                        ColumnReference.ofRow(rowIndex),
+                        statement.conditionKind() == Condition.Kind.EXISTS));
+            }
+        }
+    }
+}
