@@ -243,7 +243,8 @@ final class ProgramBuilder implements Bindings.ErrorCollector {
 
     private ProgramLogic buildLogic() {
         Features.checkAvailable(
-                requireNonNull(execution).getCluster().getFeatureLevel(), "Computing with stored values, OR, NOT, ELSE or LIMIT 1");
+                requireNonNull(execution).getCluster().getFeatureLevel(),
+                "Computing with stored values, OR, NOT, ELSE or LIMIT 1");
         if (branches.isEmpty()) {
             finishBranch(Operand.of(Values.ofBoolean(true)));
         }

@@ -88,7 +88,7 @@ final class Request implements Waiter {
     boolean hasLimitedRead() {
         for (Span span : command.getReads()) {
             if (span.hasLimit()) {
-                return true;
+                return !command.readsOnDemand();
             }
         }
         return false;

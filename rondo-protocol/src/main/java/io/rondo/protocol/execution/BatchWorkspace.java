@@ -1,5 +1,8 @@
 package io.rondo.protocol.execution;
 
+import static java.util.Objects.requireNonNull;
+
+import io.rondo.protocol.api.Command;
 import io.rondo.protocol.api.Workspace;
 import io.rondo.protocol.ring.ClockGaps;
 import io.rondo.protocol.ring.Ring;
@@ -10,6 +13,7 @@ import io.rondo.protocol.row.Span;
 import io.rondo.protocol.row.Write;
 import io.rondo.protocol.txn.TokenRows;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -18,6 +22,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The rows of one execution. It keeps only the last write to each key, so a batch on a hot row yields one write. */
 final class BatchWorkspace implements Workspace {
+    /** The state before the first command that lacks rows. */
+    private record Checkpoint(
+            NavigableMap<byte[], Write> keyWrites, int intervalDeleteCount, long writtenBytes, long stepCount) {}
+
     /** The input without the deleted intervals. It lacks those of {@link #keyWrites} that no scan has needed. */
     private final NavigableMap<byte[], byte[]> rows = new TreeMap<>(Keys.ORDER);
 
@@ -28,6 +36,17 @@ final class BatchWorkspace implements Workspace {
     private final ClockGaps clockGaps;
     private long writtenBytes;
     private long stepCount;
+    private List<TokenRows> inputs = List.of();
+    private List<Command> inputCommands = List.of();
+
+    /** Null until a command reads on demand. From then on, {@link #rows} has every write. */
+    private @Nullable LoadedKeys loadedKeys;
+
+    /** The rows of {@link #loadedKeys} before the transaction, except for some that it has replaced. */
+    private NavigableMap<byte[], byte[]> storedRows = Collections.emptyNavigableMap();
+
+    private List<Span> missingSpans = List.of();
+    private @Nullable Checkpoint checkpoint;
 
     BatchWorkspace(Ring ring, int epoch) {
         this.ring = ring;
@@ -35,14 +54,94 @@ final class BatchWorkspace implements Workspace {
     }
 
     /** Replaces the input, which is as it was before the transaction. The writes so far stay in effect. */
-    void setInput(List<TokenRows> inputs) {
+    void setInput(List<TokenRows> newInputs, List<Command> commands) {
+        inputs = newInputs;
+        inputCommands = commands;
+        discardRowsReadOnDemand();
+    }
+
+    void discardRowsReadOnDemand() {
+        loadedKeys = null;
+        storedRows = Collections.emptyNavigableMap();
         rows.clear();
-        for (TokenRows input : inputs) {
-            for (Row row : input.rows()) {
-                rows.put(row.key(), row.value());
+        putInputs(rows);
+        intervalDeletes.forEach(write -> write.applyTo(rows));
+    }
+
+    @Override
+    public Page scanOnDemand(Span span) {
+        LoadedKeys loaded = loadedKeys == null ? startReadingOnDemand() : loadedKeys;
+        Page page = span.readFrom(rows);
+        Span missing = loaded.findMissingPart(span, page);
+        if (missing == null) {
+            return page;
+        }
+        if (checkpoint == null) {
+            checkpoint = new Checkpoint(new TreeMap<>(keyWrites), intervalDeletes.size(), writtenBytes, stepCount);
+            missingSpans = new ArrayList<>();
+        }
+        missingSpans.add(missing);
+        return new Page(List.of(), false);
+    }
+
+    @Override
+    public boolean lacksRows() {
+        return checkpoint != null;
+    }
+
+    /** Undoes the commands from the first that lacks rows, and returns the spans that they lack. {@link #mergeWrites} must follow. */
+    List<Span> rollBack() {
+        Checkpoint saved = requireNonNull(checkpoint);
+        checkpoint = null;
+        keyWrites.clear();
+        keyWrites.putAll(saved.keyWrites());
+        intervalDeletes
+                .subList(saved.intervalDeleteCount(), intervalDeletes.size())
+                .clear();
+        writtenBytes = saved.writtenBytes();
+        stepCount = saved.stepCount();
+        return missingSpans;
+    }
+
+    /** Adds the result of reading {@code spans}, and returns the size of the rows that are kept. */
+    long addRowsReadOnDemand(List<Span> spans, List<Row> result) {
+        NavigableMap<byte[], byte[]> readRows = new TreeMap<>(Keys.ORDER);
+        long byteCount = 0;
+        for (Row row : result) {
+            readRows.put(row.key(), row.value());
+            if (!keyWrites.containsKey(row.key()) && storedRows.put(row.key(), row.value()) == null) {
+                byteCount += row.key().length + row.value().length;
             }
         }
+        spans.forEach(span -> requireNonNull(loadedKeys).addRead(span, readRows));
+        return byteCount;
+    }
+
+    /** Computes the current rows from the stored ones and the writes. */
+    void mergeWrites() {
+        rows.clear();
+        rows.putAll(storedRows);
         intervalDeletes.forEach(write -> write.applyTo(rows));
+        keyWrites.values().forEach(write -> write.applyTo(rows));
+    }
+
+    private LoadedKeys startReadingOnDemand() {
+        LoadedKeys loaded = new LoadedKeys();
+        loadedKeys = loaded;
+        storedRows = new TreeMap<>(Keys.ORDER);
+        putInputs(storedRows);
+        inputCommands.forEach(command -> command.getReads().forEach(span -> loaded.addRead(span, storedRows)));
+        intervalDeletes.forEach(write -> loaded.addInterval(write.key(), ((Write.DeleteInterval) write).end()));
+        mergeWrites();
+        return loaded;
+    }
+
+    private void putInputs(NavigableMap<byte[], byte[]> target) {
+        for (TokenRows input : inputs) {
+            for (Row row : input.rows()) {
+                target.put(row.key(), row.value());
+            }
+        }
     }
 
     @Override
@@ -63,7 +162,13 @@ final class BatchWorkspace implements Workspace {
             interval.applyTo(rows);
             keyWrites.subMap(interval.key(), interval.end()).clear();
             intervalDeletes.add(interval);
+            if (loadedKeys != null && checkpoint == null) {
+                loadedKeys.addInterval(interval.key(), interval.end());
+            }
         } else {
+            if (loadedKeys != null) {
+                write.applyTo(rows);
+            }
             Write replaced = keyWrites.put(write.key(), write);
             writtenBytes += write.getValueBytes() - (replaced == null ? 0 : replaced.getValueBytes());
         }
@@ -72,6 +177,10 @@ final class BatchWorkspace implements Workspace {
     @Override
     public void addSteps(long count) {
         stepCount += count;
+    }
+
+    int countKeyWrites() {
+        return keyWrites.size();
     }
 
     long getStepCount() {

@@ -9,6 +9,7 @@ import io.rondo.protocol.message.Outcome;
 import io.rondo.protocol.message.StoreOutcome;
 import io.rondo.protocol.ring.Ring;
 import io.rondo.protocol.row.Keys;
+import io.rondo.protocol.row.Span;
 import io.rondo.protocol.row.Write;
 import io.rondo.protocol.txn.Effect;
 import io.rondo.protocol.txn.TokenOutcome;
@@ -16,6 +17,7 @@ import io.rondo.protocol.txn.TokenRows;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Runs the commands of a transaction in order. The outcome is the same whether they get their rows together or one by one. */
 final class Evaluation {
@@ -30,7 +32,11 @@ final class Evaluation {
 
     private static final int MAX_WRITTEN_PER_COMMAND_BYTE = 8;
 
+    /** For one interval of an {@link OnDemandRead}. */
+    private static final int MAX_INTERVAL_BYTES = 256 << 10;
+
     private final Program program;
+    private final long maxReadAheadBytes;
     private final Commit commit;
     private final Ring ring;
     private final boolean isDropping;
@@ -38,9 +44,13 @@ final class Evaluation {
     private final List<byte[]> results;
     private long resultBytes;
     private int nextIndex;
+    private int endIndex;
+    private int readTag;
+    private long onDemandBytes;
 
     /** @param isDropping whether a range has lost its data, so that no command has a result */
-    Evaluation(Program program, Commit commit, Ring ring, boolean isDropping) {
+    Evaluation(Program program, Commit commit, Ring ring, long maxReadAheadBytes, boolean isDropping) {
+        this.maxReadAheadBytes = maxReadAheadBytes;
         this.program = program;
         this.commit = commit;
         this.ring = ring;
@@ -49,18 +59,101 @@ final class Evaluation {
         results = new ArrayList<>(program.getCommands().size());
     }
 
-    /** Runs up to {@code commandCount} further commands on {@code inputs}, which hold at least the rows of those. */
-    void runCommands(List<TokenRows> inputs, int commandCount) {
-        workspace.setInput(inputs);
-        for (int count = 0; count < commandCount && !isComplete(); count++) {
-            Command command = program.getCommands().get(nextIndex++);
-            if (isDropping) {
-                dropOrRunCommand(command);
-            } else {
-                results.add(command.execute(workspace, commit.micros()));
-                resultBytes += results.getLast().length;
+    /**
+     * Runs up to {@code commandCount} further commands on {@code inputs}, which hold at least the declared rows of those. Returns the
+     * read that they need before {@link #resumeCommands}, or null if they have finished.
+     */
+    @Nullable
+    OnDemandRead runCommands(List<TokenRows> inputs, int commandCount) {
+        List<Command> commands = program.getCommands();
+        boolean runsAll = commandCount > commands.size();
+        endIndex = runsAll ? commands.size() : nextIndex + commandCount;
+        readTag = runsAll ? Program.ALL_COMMANDS : nextIndex;
+        onDemandBytes = 0;
+        workspace.setInput(inputs, runsAll ? commands : commands.subList(nextIndex, endIndex));
+        return runUntilRowsAreMissing(commands.size(), true);
+    }
+
+    /** As {@link #runCommands}, once {@code results} has the rows of {@code read} at the index of each of its tokens. */
+    @Nullable
+    OnDemandRead resumeCommands(OnDemandRead read, List<TokenRows> results) {
+        boolean isTooLarge = false;
+        for (int index = 0; index < results.size(); index++) {
+            List<Span> spans = read.spansByToken().get(index);
+            if (!spans.isEmpty() && results.get(index).isTooLarge()) {
+                isTooLarge = true;
+            } else if (!spans.isEmpty()) {
+                onDemandBytes +=
+                        workspace.addRowsReadOnDemand(spans, results.get(index).rows());
             }
         }
+        workspace.mergeWrites();
+        return runUntilRowsAreMissing(0, !isTooLarge);
+    }
+
+    /**
+     * After a command that lacks rows, further ones run too, only to find their missing rows for the same read. Their number follows
+     * the progress of this round, so that the discarded work stays linear in the size of the batch.
+     */
+    private @Nullable OnDemandRead runUntilRowsAreMissing(int minSpeculatedCount, boolean mayReadAhead) {
+        int startIndex = nextIndex;
+        while (nextIndex < endIndex && !isComplete()) {
+            byte[] result = runCommand(nextIndex);
+            if (workspace.lacksRows()) {
+                int speculatedCount = Math.max(minSpeculatedCount, 2 * (nextIndex - startIndex));
+                int lastIndex = Math.min(endIndex - 1, nextIndex + speculatedCount);
+                for (int index = nextIndex + 1; index <= lastIndex && !isComplete(); index++) {
+                    runCommand(index);
+                }
+                return createRead(workspace.rollBack(), mayReadAhead && onDemandBytes <= maxReadAheadBytes);
+            }
+            nextIndex++;
+            if (result != null) {
+                results.add(result);
+                resultBytes += result.length;
+            }
+            if (onDemandBytes > maxReadAheadBytes) {
+                onDemandBytes = 0;
+                workspace.discardRowsReadOnDemand();
+            }
+        }
+        return null;
+    }
+
+    private byte @Nullable [] runCommand(int index) {
+        Command command = program.getCommands().get(index);
+        if (isDropping) {
+            dropOrRunCommand(command);
+            return null;
+        }
+        return command.execute(workspace, commit.micros());
+    }
+
+    /** Only the first of {@code missingSpans} is certain to be needed, and its size is bounded. */
+    private OnDemandRead createRead(List<Span> missingSpans, boolean readsAhead) {
+        long[] tokens = program.getTokens();
+        List<List<Span>> spansByToken = Program.createLists(tokens.length);
+        for (Span span : readsAhead ? missingSpans : missingSpans.subList(0, 1)) {
+            // Each earlier write and each later command may remove one row of the interval.
+            long rowLimit = (long) span.rowLimit() + workspace.countKeyWrites() + endIndex - nextIndex;
+            spansByToken
+                    .get(Arrays.binarySearch(tokens, span.getFirstToken()))
+                    .add(
+                            span.end() == null
+                                    ? span
+                                    : new Span(
+                                            span.start(),
+                                            span.end(),
+                                            span.isReversed(),
+                                            (int) Math.min(rowLimit, Span.UNLIMITED),
+                                            MAX_INTERVAL_BYTES));
+        }
+        spansByToken.forEach(Span::sortAndDeduplicate);
+        long tokenCount =
+                spansByToken.stream().filter(spans -> !spans.isEmpty()).count();
+        readTag += program.getCommands().size() + 1;
+        return new OnDemandRead(
+                readTag, spansByToken, readsAhead ? maxReadAheadBytes / tokenCount : Command.UNLIMITED_INPUT);
     }
 
     /** Records the loss of {@code command} on its tokens that have kept their data, unless it is independent of the lost range. */

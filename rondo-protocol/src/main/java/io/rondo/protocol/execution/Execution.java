@@ -69,6 +69,9 @@ final class Execution {
     /** The command whose rows {@link #inputs} holds, once those of all commands have proved too large. */
     private int commandIndex = Program.ALL_COMMANDS;
 
+    /** While the evaluation waits for these rows, they take the position of its input in {@link #inputs}. */
+    private @Nullable OnDemandRead onDemandRead;
+
     private long inputBytes;
     private int missingCount;
 
@@ -152,7 +155,7 @@ final class Execution {
     }
 
     void onRowsTooLarge() {
-        if (commandIndex == Program.ALL_COMMANDS) {
+        if (getReadTag() == Program.ALL_COMMANDS) {
             gatherRowsOfCommand(0);
         }
     }
@@ -188,9 +191,16 @@ final class Execution {
     void offerRows(TokenRows rows, int rowsCommandIndex, boolean isExact) {
         int index = Arrays.binarySearch(program.getTokens(), rows.token());
         if (isFinished
-                || rowsCommandIndex != commandIndex
+                || rowsCommandIndex != getReadTag()
                 || (commit != null
                         && (inputs[index] != null || !(isExact || isUpToDate(rows.label(), commit, index))))) {
+            return;
+        }
+        if (onDemandRead != null) {
+            inputs[index] = rows;
+            if (--missingCount == 0) {
+                evaluate(requireNonNull(commit));
+            }
             return;
         }
         if (commandIndex != Program.ALL_COMMANDS) {
@@ -232,7 +242,7 @@ final class Execution {
         if (windowIndexes.remove(index)) {
             int requestedIndex = commandIndex;
             executor.scheduler.defer(() -> {
-                if (!isFinished && commandIndex == requestedIndex) {
+                if (!isFinished && getReadTag() == requestedIndex) {
                     cancelRetry();
                     requestRowsFrom(requestedCount);
                 }
@@ -274,6 +284,7 @@ final class Execution {
     /** Discards the input. The first command also reads the tokens that it has no rows of, for their labels. */
     private void gatherRowsOfCommand(int nextIndex) {
         commandIndex = nextIndex;
+        onDemandRead = null;
         cancelRetry();
         requestedCount = 0;
         windowIndexes = new IntArraySet();
@@ -304,7 +315,7 @@ final class Execution {
             }
         }
         executor.scheduler.defer(() -> {
-            if (isFinished || commandIndex != nextIndex) {
+            if (isFinished || getReadTag() != nextIndex) {
                 return;
             }
             if (missingCount == 0) {
@@ -313,6 +324,34 @@ final class Execution {
                 requestMissingRows();
             }
         });
+    }
+
+    private void gatherRowsOnDemand(OnDemandRead read) {
+        cancelRetry();
+
+        requestedCount = 0;
+        windowIndexes = IntSets.emptySet();
+        Arrays.fill(isReadingLocally, false);
+        Arrays.fill(triedMasks, 0);
+        for (int index = 0; index < inputs.length; index++) {
+            if (!read.spansByToken().get(index).isEmpty()) {
+                inputs[index] = null;
+                missingCount++;
+            }
+        }
+        executor.scheduler.defer(() -> {
+            if (!isFinished && getReadTag() == read.tag()) {
+                requestMissingRows();
+            }
+        });
+        if (lease != null) {
+            renewLease();
+        }
+    }
+
+    /** Identifies the rows that are awaited, in requests and their answers. */
+    private int getReadTag() {
+        return onDemandRead == null ? commandIndex : onDemandRead.tag();
     }
 
     private boolean isDropped(long token) {
@@ -348,7 +387,7 @@ final class Execution {
         if (isWaitingForLease()) {
             return;
         }
-        int requestedIndex = commandIndex;
+        int requestedIndex = getReadTag();
         for (int index = startIndex; index < inputs.length && !isFinished; index++) {
             boolean isRepeated = index < requestedCount;
             if (!isRepeated && windowIndexes.size() >= windowSize) {
@@ -358,7 +397,7 @@ final class Execution {
             if (inputs[index] == null) {
                 requestRows(requireNonNull(commit), index, isRepeated);
             }
-            if (commandIndex != requestedIndex) {
+            if (getReadTag() != requestedIndex) {
                 return;
             }
         }
@@ -413,15 +452,18 @@ final class Execution {
     /** Reads locally if possible. Once that has taken a timeout, other replicas are asked too, in turn. */
     private void requestRows(Commit decision, int index, boolean isRepeated) {
         long token = program.getTokens()[index];
-        int requestedIndex = commandIndex;
+        int requestedIndex = getReadTag();
         ReadRows request = new ReadRows(
                 id,
                 decision.micros(),
                 token,
                 decision.dependencies().get(index),
-                program.getSpans(index, requestedIndex));
-        long maxBytes = getRemainingBytes();
-        if (requestedIndex != Program.ALL_COMMANDS
+                onDemandRead == null
+                        ? program.getSpans(index, requestedIndex)
+                        : onDemandRead.spansByToken().get(index));
+        long maxBytes = onDemandRead == null ? getRemainingBytes() : onDemandRead.maxBytes();
+        if (onDemandRead == null
+                && requestedIndex != Program.ALL_COMMANDS
                 && !isOversized
                 && !request.spans().isEmpty()) {
             windowIndexes.add(index);
@@ -430,7 +472,7 @@ final class Execution {
         if (isReadable && !isReadingLocally[index]) {
             isReadingLocally[index] = true;
             rowSource.readExactly(request, requestedIndex, maxBytes, rows -> {
-                isReadingLocally[index] &= commandIndex != requestedIndex;
+                isReadingLocally[index] &= getReadTag() != requestedIndex;
                 if (rows != null) {
                     offerRows(rows, requestedIndex, true);
                 }
@@ -438,6 +480,7 @@ final class Execution {
         }
         if (role != Role.REPLICA
                 && !isFinished
+                && getReadTag() == requestedIndex
                 && inputs[index] == null
                 && (!isReadable || (isRepeated && !rowSource.isAdvancing(token)))) {
             Shards shards = executor.ring.getShards(executor.ring.getRange(token));
@@ -476,14 +519,19 @@ final class Execution {
             rows.add(requireNonNull(input));
         }
         if (evaluation == null) {
-            evaluation = new Evaluation(program, decision, executor.ring, role == Role.DROPPER);
+            evaluation = new Evaluation(
+                    program, decision, executor.ring, executor.settings.maxInputBytes() / 4, role == Role.DROPPER);
         }
         if (isOversized) {
             evaluation.refuseCommand();
+        } else if (onDemandRead != null) {
+            onDemandRead = evaluation.resumeCommands(onDemandRead, rows);
         } else {
-            evaluation.runCommands(rows, commandIndex == Program.ALL_COMMANDS ? Integer.MAX_VALUE : 1);
+            onDemandRead = evaluation.runCommands(rows, commandIndex == Program.ALL_COMMANDS ? Integer.MAX_VALUE : 1);
         }
-        if (evaluation.isComplete()) {
+        if (onDemandRead != null) {
+            gatherRowsOnDemand(onDemandRead);
+        } else if (evaluation.isComplete()) {
             finish(decision, evaluation.createOutcome(rows, executor.deltaBuffer));
         } else {
             releaseLease();
