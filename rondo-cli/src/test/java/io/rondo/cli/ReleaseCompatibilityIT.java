@@ -1,6 +1,7 @@
 package io.rondo.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
@@ -9,7 +10,9 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -20,6 +23,9 @@ class ReleaseCompatibilityIT {
     private static final Path ARCHIVES = Path.of("src/test/resources/releases").toAbsolutePath();
     private static final String HOST = "127.0.13.128";
     private static final int RESERVATION_PORT = 7001;
+    private static final Pattern RESEND_WITH_ROWS = Pattern.compile(
+            "UPDATE game.wallets USING REQUEST_ID [^;]* IF coins < 0;|BEGIN TRANSACTION.*?COMMIT TRANSACTION;",
+            Pattern.DOTALL);
 
     @TempDir
     private Path directory;
@@ -30,27 +36,27 @@ class ReleaseCompatibilityIT {
         runProcess("tar", "-xzf", ARCHIVES.resolve(version + ".tar.gz").toString());
         try (ServerSocket _ = reserveAddresses()) {
             try {
-                checkDataDirectories();
-                checkBackup();
+                checkDataDirectories(version);
+                checkBackup(version);
             } finally {
                 runClusterCommand("kill", "--all");
             }
         }
     }
 
-    private void checkDataDirectories() throws IOException, InterruptedException {
+    private void checkDataDirectories(String version) throws IOException, InterruptedException {
         // Request statuses and cells expire, so the clocks return to the time of the archive.
         long archiveMillis =
                 Long.parseLong(Files.readString(directory.resolve("time_ms")).strip());
         runClusterCommand("skew", "--all", "--ms=" + (archiveMillis - System.currentTimeMillis()));
         runClusterCommand("start");
-        checkResults("cluster");
+        checkResults(version, "cluster");
         for (String node : List.of("node1", "node2", "node3")) {
             assertThat(directory.resolve("cluster", node, "data")).isDirectoryNotContaining("glob:**/quarantine-*");
         }
     }
 
-    private void checkBackup() throws IOException, InterruptedException {
+    private void checkBackup(String version) throws IOException, InterruptedException {
         runClusterCommand("wipe", "--all");
         runClusterCommand("start", "--ranges=4");
         TestCluster.runSuccessfully(
@@ -59,11 +65,32 @@ class ReleaseCompatibilityIT {
                 "--host=" + HOST,
                 "--tls-directory=" + directory.resolve("cluster/tls/admin"),
                 "--directory=" + directory.resolve("backup"));
-        checkResults("backup");
+        checkResults(version, "backup");
     }
 
-    private void checkResults(String name) throws IOException, InterruptedException {
-        List<String> results = runProcess(
+    private void checkResults(String version, String name) throws IOException, InterruptedException {
+        String script = Files.readString(directory.resolve(name + ".cql"));
+        List<String> expected = new ArrayList<>(Files.readAllLines(directory.resolve(name + ".expected")));
+        if (version.compareTo("0.6.0") < 0) {
+            // Those releases stored a result without the definition of its table, which has changed in these archives.
+            String resend = RESEND_WITH_ROWS
+                    .matcher(script)
+                    .results()
+                    .findFirst()
+                    .orElseThrow()
+                    .group();
+            assertThatThrownBy(() -> runScript(resend)).hasMessageContaining("has the status NOT_APPLIED");
+            script = RESEND_WITH_ROWS.matcher(script).replaceAll("");
+            expected.removeIf(line -> line.startsWith("{\"[applied]\":false") || line.startsWith("{\"payer.coins"));
+        }
+        // Up to release 0.6.0, the result of a transaction with an IF had no column [applied].
+        expected.replaceAll(line -> line.replace("{\"payer.coins", "{\"[applied]\":true,\"payer.coins"));
+        assertThat(runScript(script)).containsExactlyElementsOf(expected);
+    }
+
+    private List<String> runScript(String script) throws IOException, InterruptedException {
+        Path file = Files.writeString(directory.resolve("script.cql"), script);
+        return runProcess(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "-XX:TieredStopAtLevel=1",
                 "-Dstdout.encoding=UTF-8",
@@ -74,15 +101,7 @@ class ReleaseCompatibilityIT {
                 "--user=root",
                 "--tls-ca=cluster/tls/admin/ca.crt",
                 "--json",
-                "--file=" + name + ".cql");
-        assertThat(results).containsExactlyElementsOf(readExpectedResults(name));
-    }
-
-    /** Up to release 0.6.0, the result of a transaction with an IF had no column [applied]. */
-    private List<String> readExpectedResults(String name) throws IOException {
-        return Files.readAllLines(directory.resolve(name + ".expected")).stream()
-                .map(line -> line.replace("{\"payer.coins", "{\"[applied]\":true,\"payer.coins"))
-                .toList();
+                "--file=" + file);
     }
 
     /** The data directories name their addresses, so concurrent runs of this test take turns. */

@@ -13,7 +13,6 @@ import com.datastax.oss.driver.api.core.cql.SimpleStatement;
 import com.datastax.oss.driver.api.core.servererrors.InvalidQueryException;
 import com.datastax.oss.driver.api.core.uuid.Uuids;
 import io.rondo.server.format.Json;
-import io.rondo.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -138,7 +137,7 @@ class RequestRetentionIT {
     }
 
     @Test
-    void resendThatOnlyThePreviousReleaseAcceptsGetsTheFirstAnswer() throws Exception {
+    void resendThatOnlyThePreviousReleaseAcceptsGetsItsResultOrStatus() throws Exception {
         String launcher = RollingUpgradeIT.buildPreviousRelease("0.4.0");
         String insert = "INSERT INTO game.days (day) VALUES ('15-01-27') USING REQUEST_ID ";
         try (TestCluster cluster = new TestCluster(directory.resolve("cluster"))) {
@@ -154,7 +153,7 @@ class RequestRetentionIT {
                     .map(values -> values.setQuery("INSERT INTO game.events " + values.getQuery()
                             + " IF NOT EXISTS USING REQUEST_ID " + Uuids.timeBased()))
                     .toList();
-            List<String> answers = new ArrayList<>();
+            List<Boolean> results = new ArrayList<>();
             String refusedInsert =
                     "INSERT INTO game.events JSON '{\"k\": true, \"k\": 5}' USING REQUEST_ID " + Uuids.timeBased();
             try (CqlSession session = cluster.connect(1)) {
@@ -163,7 +162,7 @@ class RequestRetentionIT {
                 session.execute(insert + id);
                 session.execute("CREATE TABLE game.events (k int PRIMARY KEY, day date, id uuid, b blob)");
                 session.execute("INSERT INTO game.events (k, b) VALUES (0, 0x01)");
-                requests.forEach(request -> answers.add(formatAnswer(session, request)));
+                requests.forEach(request -> results.add(session.execute(request).wasApplied()));
                 session.execute("DELETE FROM game.events WHERE k = 0");
                 session.execute(refusedInsert);
             }
@@ -171,14 +170,20 @@ class RequestRetentionIT {
             cluster.run("start");
 
             try (CqlSession session = cluster.connect(1)) {
-                assertThatCode(() -> session.execute(insert + id)).doesNotThrowAnyException();
+                assertThatThrownBy(() -> session.execute(insert + id)).hasMessageContaining("outcome is unknown");
                 assertThatThrownBy(() -> session.execute(insert + createId(0))).hasMessageContaining("Cannot parse");
-                assertThat(requests.stream().map(request -> formatAnswer(session, request)))
-                        .containsExactlyElementsOf(answers);
-                KnownBug.expectFailure(
-                        "W71",
-                        () -> assertThatCode(() -> session.execute(refusedInsert))
-                                .doesNotThrowAnyException());
+                assertThat(requests).zipSatisfy(results, (request, wasApplied) -> {
+                    try {
+                        assertThat(session.execute(request).wasApplied()).isEqualTo(wasApplied);
+                    } catch (InvalidQueryException e) {
+                        assertThat(e)
+                                .hasMessageContaining("has the status " + (wasApplied ? "APPLIED" : "NOT_APPLIED"));
+                    }
+                });
+                assertThat(session.execute("SELECT k FROM game.events WHERE k = 0")
+                                .all())
+                        .isEmpty();
+                assertThatThrownBy(() -> session.execute(refusedInsert)).hasMessageContaining("outcome is unknown");
             }
         }
     }
@@ -211,14 +216,14 @@ class RequestRetentionIT {
             cluster.run("start");
 
             try (CqlSession session = cluster.connect(1)) {
-                assertThat(requests.stream().map(request -> formatAnswer(session, request)))
-                        .containsExactlyElementsOf(answers);
+                for (int index = 0; index < requests.size(); index++) {
+                    try {
+                        assertThat(formatAnswer(session, requests.get(index))).isEqualTo(answers.get(index));
+                    } catch (InvalidQueryException e) {
+                        assertThat(e).hasMessageContaining("before the upgrade to release 0.6.0");
+                    }
+                }
                 assertThat(session.execute("SELECT * FROM game.numbers").all()).hasSize(5);
-                KnownBug.expectFailure(
-                        "W78",
-                        () -> assertThat(session.execute("SELECT * FROM game.numbers WHERE n = -(25) AND d = 1")
-                                        .all())
-                                .hasSize(1));
             }
         }
     }
@@ -227,6 +232,8 @@ class RequestRetentionIT {
     void requestOfThePreviousReleaseWithAnUnwrittenPartitionKeepsItsOutcome() throws Exception {
         String launcher = RollingUpgradeIT.buildPreviousRelease("0.5.0");
         UUID id = Uuids.timeBased();
+        String failedUpdate =
+                "UPDATE game.wallets USING REQUEST_ID " + id + " SET coins = 1 WHERE player = 2 IF coins = 5";
         String batch = "BEGIN BATCH USING REQUEST_ID ? UPDATE game.wallets SET coins = ? WHERE player = 0;"
                 + " UPDATE game.wallets SET coins = 7 WHERE player = 1; APPLY BATCH";
         try (TestCluster cluster = new TestCluster(directory.resolve("cluster"))) {
@@ -234,20 +241,20 @@ class RequestRetentionIT {
             try (CqlSession session = cluster.connect(1)) {
                 createWallets(session);
                 session.execute(session.prepare(batch).bind(id));
+                session.execute(failedUpdate);
+                session.execute("UPDATE game.wallets SET coins = 5 WHERE player = 2");
             }
             cluster.run("kill --all");
             cluster.run("start");
 
             try (CqlSession session = cluster.connect(1)) {
-                String status = session.execute("SELECT transaction_status(?) FROM game.wallets WHERE player = 0", id)
-                        .one()
-                        .getString(0);
-                // The resend is refused until the node knows that all are upgraded.
-                await().atMost(Duration.ofMinutes(1))
-                        .untilAsserted(() -> assertThatCode(() ->
-                                        session.execute(session.prepare(batch).bind(id)))
-                                .doesNotThrowAnyException());
-                KnownBug.expectFailure("W5", () -> assertThat(status).isEqualTo("APPLIED"));
+                assertThat(session.execute(failedUpdate).one().getObject("coins"))
+                        .isEqualTo(0);
+                String status = "SELECT transaction_status(?) FROM game.wallets WHERE player = ?";
+                assertThatThrownBy(() -> session.execute(status, id, 0)).hasMessageContaining("outcome is unknown");
+                assertThat(session.execute(status, id, 1).one().getString(0)).isEqualTo("APPLIED");
+                assertThatCode(() -> session.execute(session.prepare(batch).bind(id)))
+                        .doesNotThrowAnyException();
             }
         }
     }

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -24,6 +25,22 @@ class RollingUpgradeIT {
     @ParameterizedTest
     @CsvSource({"catch-up, catch_up_from_journal", "snapshot, catch_up_from_snapshot"})
     void keepsEveryPromiseAndCatchesUpInBothDirections(String scenario, String expectedEvent) throws Exception {
+        upgradeUnderLoad(scenario);
+
+        assertThat(readEventCount("node1", 1, expectedEvent))
+                .as("new node, old sources")
+                .isPositive();
+        assertThat(readEventCount("node3", 4, expectedEvent))
+                .as("old node, new sources")
+                .isPositive();
+    }
+
+    @Test
+    void driverCopiesWithoutARequestIdUndoNoWrite() throws Exception {
+        upgradeUnderLoad("resend");
+    }
+
+    private void upgradeUnderLoad(String scenario) throws Exception {
         String launcher = buildPreviousRelease("0.6.0");
         try (TestCluster addresses = new TestCluster(directory)) {
             TestCluster.runSuccessfully(
@@ -35,13 +52,6 @@ class RollingUpgradeIT {
                     "--dir=" + directory,
                     "--base-address=" + addresses.getHost(1));
         }
-
-        assertThat(readEventCount("node1", 1, expectedEvent))
-                .as("new node, old sources")
-                .isPositive();
-        assertThat(readEventCount("node3", 4, expectedEvent))
-                .as("old node, new sources")
-                .isPositive();
     }
 
     private double readEventCount(String node, int stepNumber, String event) throws IOException {

@@ -14,6 +14,7 @@ import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.api.Register;
 import io.rondo.protocol.api.WriteOrigin;
 import io.rondo.protocol.api.WriteOrigin.ResponseStatus;
+import io.rondo.protocol.host.Clock;
 import io.rondo.protocol.ring.FeatureLevel;
 import io.rondo.protocol.ring.NodeSet;
 import io.rondo.protocol.ring.Ranges;
@@ -53,6 +54,7 @@ final class DriverView implements ClusterView {
     private final SchemaFence schemaFence;
     private final io.rondo.membership.state.Node localNode;
     private final int incarnation;
+    private final long startMicros;
     private final List<BiConsumer<Change, InetSocketAddress>> listeners = new CopyOnWriteArrayList<>();
     private final Map<Integer, InetSocketAddress> announcedAddresses = new HashMap<>();
     private Map<Integer, List<Long>> announcedTokens = Map.of();
@@ -71,6 +73,7 @@ final class DriverView implements ClusterView {
         this.membership = membership;
         this.controlLoop = controlLoop;
         this.schemaFence = schemaFence;
+        startMicros = membership.getClock().getMonotonicMicros();
         localNode = state.getNode(localNodeId);
         snapshot = new Snapshot(state, Map.of(), 1);
         setState(state);
@@ -193,6 +196,15 @@ final class DriverView implements ClusterView {
                 .filter(node -> node.id() != localNode.id() && current.tokens().containsKey(node.id()))
                 .map(node -> describe(node, current, getReportedSchemaVersion(node.id())))
                 .toList();
+    }
+
+    /** The start of this node, which serves beside no such release. A correction of the calendar corrects it too. */
+    @Override
+    public long getIdCutoffMillis() {
+        Clock clock = membership.getClock();
+        return snapshot.state().getFoundingMicros() > 0
+                ? 0
+                : (clock.getCalendarMicros() - (clock.getMonotonicMicros() - startMicros)) / 1000;
     }
 
     @Override

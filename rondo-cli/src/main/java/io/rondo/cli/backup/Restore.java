@@ -6,9 +6,12 @@ import io.rondo.archive.format.WriteSource;
 import io.rondo.archive.restore.RowMerger;
 import io.rondo.cli.api.AdminClient;
 import io.rondo.cql.horizon.Horizon;
+import io.rondo.cql.schema.SchemaCodec;
 import io.rondo.membership.state.Address;
+import io.rondo.membership.state.ClusterState;
 import io.rondo.protocol.backup.WriteBlocks;
 import io.rondo.protocol.row.Write;
+import io.rondo.server.backup.BackupMetadata;
 import io.rondo.server.backup.RestoreRequest;
 import io.rondo.server.backup.RowBatcher;
 import io.rondo.server.backup.TimeShift;
@@ -60,7 +63,7 @@ public final class Restore {
                 .mapToLong(Manifest.RangeFiles::pointMicros)
                 .max()
                 .orElseThrow();
-        target.startRestore(manifest.metadata(), horizon, highestPointMicros, snapshot);
+        target.startRestore(addIdCutoff(manifest, snapshot.wallClockMicros()), horizon, highestPointMicros, snapshot);
         try {
             runner.runPhase("Restoring rows", manifest.ranges().size(), range -> {
                 TimeShift shift = TimeShift.create(
@@ -109,5 +112,20 @@ public final class Restore {
                     }
                 });
         batcher.flushRows();
+    }
+
+    /** A cluster from before release 0.6.0 may have run that release until the backup, unless its schema has a cutoff. */
+    private static BackupMetadata addIdCutoff(Manifest manifest, long wallClockMicros) {
+        BackupMetadata source = manifest.metadata();
+        long backupMillis = Math.min(manifest.wallClockMicros(), wallClockMicros) / 1000;
+        long cutoffMillis = ClusterState.getFoundingMicros(manifest.clusterId()) > 0 ? 0 : backupMillis;
+        byte[] schema = new SchemaCodec().encode(source.decodeSchema().withIdCutoff(cutoffMillis, backupMillis));
+        return new BackupMetadata(
+                source.dataRangeCount(),
+                source.clusterMicros(),
+                source.calendarMicros(),
+                schema,
+                source.roles(),
+                source.clockGaps());
     }
 }

@@ -55,14 +55,7 @@ public record Grant(Permission permission, Resource resource) {
             when StatusPlan.hasStatusCall(select) -> Stream.of(onTable(Permission.MODIFY, select.table(), scope));
             case DataStatement.Select select -> Stream.of(onTable(Permission.SELECT, select.table(), scope));
             case DataStatement.Modification write -> Stream.of(onTable(Permission.MODIFY, write.table(), scope));
-            case DataStatement.Batch batch -> batch.statements().stream().flatMap(part -> streamRequired(part, scope));
-            case DataStatement.Transaction transaction ->
-                Stream.<Statement>concat(
-                                Stream.concat(
-                                        transaction.lets().stream().map(DataStatement.Let::select),
-                                        transaction.selects().stream()),
-                                transaction.statements().stream())
-                        .flatMap(part -> streamRequired(part, scope));
+            case DataStatement composite -> composite.streamParts().flatMap(part -> streamRequired(part, scope));
             case Statement.Truncate truncate -> Stream.of(onTable(Permission.MODIFY, truncate.table(), scope));
             case SchemaStatement change -> Stream.of(getRequiredForChange(change, scope));
             case Statement.Use _, Statement.Describe _, RoleStatement _ -> Stream.of();

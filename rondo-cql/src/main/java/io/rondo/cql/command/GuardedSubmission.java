@@ -63,6 +63,8 @@ public final class GuardedSubmission implements Callback<byte[]> {
         RequestId id = guard.id();
         if (!CommandResult.isUnproven(result)) {
             callback.onSuccess(result);
+        } else if (id.getMillis() <= execution.getCluster().getIdCutoffMillis()) {
+            callback.onSuccess(CommandResult.encodeError(id.createCutoffError()));
         } else if (guard.proof() == Proof.AGE && isDeletionRecorded(execution, id)) {
             guard = new RequestGuard(
                     id,
@@ -87,6 +89,7 @@ public final class GuardedSubmission implements Callback<byte[]> {
         Clock clock = execution.getClock();
         long clusterMicros = clock.getClusterMicros();
         if ((id.isTooFarAhead(clusterMicros) && id.isTooFarAhead(clock.getCalendarMicros()))
+                || id.getMillis() <= execution.getCluster().getIdCutoffMillis()
                 || execution.getCluster().getInheritedHorizon().restored().contains(id.getMillis())) {
             return Proof.NONE;
         }

@@ -2,6 +2,7 @@ package io.rondo.cql.command;
 
 import static io.rondo.cql.CqlException.invalid;
 
+import io.rondo.cql.CqlException;
 import io.rondo.cql.bytes.Writers;
 import io.rondo.protocol.bytes.ByteReader;
 import io.rondo.protocol.bytes.ByteWriter;
@@ -11,7 +12,7 @@ import io.rondo.protocol.bytes.ByteWriter;
  *
  * @param result the encoded {@link CommandResult} that a repeated request gets; empty if only the first token has it
  */
-record Outcome(Status status, Fingerprint fingerprint, byte[] result) {
+public record Outcome(Status status, Fingerprint fingerprint, byte[] result) {
     static final Outcome ABORTED = new Outcome(Status.ABORTED, Fingerprint.NONE, new byte[0]);
     static final Outcome UNKNOWN = new Outcome(Status.UNKNOWN, Fingerprint.NONE, new byte[0]);
 
@@ -29,6 +30,21 @@ record Outcome(Status status, Fingerprint fingerprint, byte[] result) {
                 STATUSES[reader.readByte()],
                 Fingerprint.read(reader, version == FORMAT_VERSION),
                 reader.readRaw(reader.getRemaining()));
+    }
+
+    /** Whether this outcome has the result of the request with {@code requestFingerprint}. */
+    public boolean hasResultOf(Fingerprint requestFingerprint) {
+        return result.length > 0 && fingerprint.matches(requestFingerprint);
+    }
+
+    /** The error for a request with {@code id} that does not get the result, for {@code reason} if it has run. */
+    public CqlException createError(RequestId id, String reason) {
+        return switch (status) {
+            case ABORTED -> invalid("Request " + id + " was ABORTED by a status query and is never applied");
+            case UNKNOWN ->
+                invalid("Request " + id + " was dropped by a recovery with data loss, so its outcome is unknown");
+            case APPLIED, NOT_APPLIED -> new StoredStatusException(id, status, reason);
+        };
     }
 
     byte[] encode() {

@@ -4,62 +4,74 @@ import io.rondo.cql.CqlException;
 import io.rondo.cql.plan.Execution;
 import io.rondo.protocol.api.Callback;
 import io.rondo.protocol.api.Failure;
-import java.util.Arrays;
+import io.rondo.protocol.api.ReadResult;
+import io.rondo.protocol.row.Row;
+import io.rondo.protocol.row.Span;
+import it.unimi.dsi.fastutil.longs.LongIterator;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Repeats the stored result of a request, by a command that never runs the request and stores nothing. */
-public final class OutcomeLookup implements Callback<byte[]> {
+/**
+ * Reads the outcome of a request ID from some tokens in turn, and writes nothing. Each read takes this node's schema fence to a
+ * majority, so no attempt under an earlier definition of a table commits there afterwards.
+ */
+public final class OutcomeLookup implements Callback<ReadResult> {
+    private final Execution execution;
     private final RequestId id;
-    private final ResultCallback callback;
-    private final Runnable onAbsent;
+    private final LongIterator remainingTokens;
+    private final Consumer<@Nullable Outcome> continuation;
 
-    /** {@code onAbsent} runs if {@code id} has no outcome, or that of another request. */
-    public OutcomeLookup(RequestId id, ResultCallback callback, Runnable onAbsent) {
+    private OutcomeLookup(Execution execution, RequestId id, LongSet tokens, Consumer<@Nullable Outcome> continuation) {
+        this.execution = execution;
         this.id = id;
-        this.callback = callback;
-        this.onAbsent = onAbsent;
-    }
-
-    /** Whether a submitted write can end with {@code error} before its stored outcome is read. */
-    public static boolean precedesOutcome(CqlException error) {
-        return error.getMessage().equals(InputSizeCheck.createError().getMessage());
+        this.remainingTokens = tokens.iterator();
+        this.continuation = continuation;
     }
 
     /**
-     * Submits the lookup.
-     *
-     * @param token the first of the request
+     * Passes to {@code continuation}, at low priority, the first outcome in {@code tokens} that decides the request of {@code execution},
+     * or null if there is none.
      */
-    public void submit(Execution execution, long token, Fingerprint fingerprint, @Nullable CqlException bindError) {
-        RequestGuard guard = new RequestGuard(
-                id,
-                RequestGuard.Proof.NONE,
-                RequestGuard.LossRule.NONE,
-                execution.getRanges(),
-                0,
-                execution.getCaller().findRequester());
-        WriteCommand command = WriteCommand.create(
-                new long[] {token},
-                guard,
-                fingerprint,
-                WriteProgram.createFailing(token),
-                execution.getSchemaVersion());
-        callback.setBindError(bindError);
-        execution.getDatabase().submit(command, this);
+    public static void findOutcome(
+            Execution execution, RequestId id, LongSet tokens, Consumer<@Nullable Outcome> continuation) {
+        new OutcomeLookup(execution, id, tokens, continuation).readNextToken();
+    }
+
+    /** Whether a write that has reached the database can end with {@code error} although it has a stored result. */
+    public static boolean precedesOutcome(CqlException error) {
+        return error instanceof StoredStatusException
+                || error.getMessage().equals(InputSizeCheck.createError().getMessage());
     }
 
     @Override
-    public void onSuccess(byte[] result) {
-        if (CommandResult.isUnproven(result)
-                || Arrays.equals(result, CommandResult.encodeError(id.createReuseError()))) {
-            onAbsent.run();
-        } else {
-            callback.onSuccess(result);
-        }
+    public void onSuccess(ReadResult result) {
+        List<Row> rows = result.pages().getFirst().rows();
+        execution.getCostMeter().runAtLowPriority(() -> {
+            execution.getMemoryMeter().addWorkingBytes(Row.countBytes(rows));
+            OwnedOutcome stored = OwnedOutcome.findForRequester(
+                    OwnedOutcome.decodeRow(
+                            rows.isEmpty() ? null : rows.getFirst().value()),
+                    execution.getCaller().findRequester());
+            if (stored == null) {
+                readNextToken();
+            } else {
+                continuation.accept(stored.outcome());
+            }
+        });
     }
 
     @Override
     public void onFailure(Failure failure) {
-        callback.onFailure(failure);
+        execution.fail(CqlException.ofWriteFailure(failure));
+    }
+
+    private void readNextToken() {
+        if (remainingTokens.hasNext()) {
+            execution.getDatabase().read(List.of(Span.ofKey(id.getOutcomeKey(remainingTokens.nextLong()))), this);
+        } else {
+            execution.getCostMeter().runAtLowPriority(() -> continuation.accept(null));
+        }
     }
 }

@@ -43,7 +43,10 @@ record OwnedOutcome(@Nullable Owner owner, Outcome outcome) {
     }
 
     static List<OwnedOutcome> readRow(Workspace workspace, byte[] key) {
-        byte[] row = workspace.get(key);
+        return decodeRow(workspace.get(key));
+    }
+
+    static List<OwnedOutcome> decodeRow(byte @Nullable [] row) {
         if (row == null) {
             return List.of();
         }
@@ -65,6 +68,14 @@ record OwnedOutcome(@Nullable Owner owner, Outcome outcome) {
             }
         }
         return conflict;
+    }
+
+    /** As {@link #findForRequest}, for a request whose fingerprint is unknown. The role's own entry takes precedence. */
+    static @Nullable OwnedOutcome findForRequester(List<OwnedOutcome> entries, @Nullable Requester requester) {
+        return entries.stream()
+                .filter(entry -> entry.getRelation(requester) != Relevance.NONE)
+                .min(Comparator.comparing(entry -> entry.getRelation(requester)))
+                .orElse(null);
     }
 
     /** The entry that answers a status query. Of equally relevant ones, it is the first. */

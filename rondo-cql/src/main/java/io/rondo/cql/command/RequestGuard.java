@@ -64,6 +64,7 @@ public record RequestGuard(
     private static final Proof[] PROOFS = Proof.values();
     private static final LossRule[] LOSS_RULES = LossRule.values();
     private static final Ranges UNUSED_RANGES = new Ranges(2);
+    private static final String LOST_RESULT_REASON = "its rows were lost in a recovery with data loss";
 
     /** In the byte of the loss rule. */
     private static final int HAS_INHERITED_LOSS = 0x40;
@@ -268,7 +269,7 @@ public record RequestGuard(
 
     private void checkKnown(Outcome outcome) {
         if (outcome.status() == Status.UNKNOWN) {
-            throw invalid("Request " + id + " was dropped by a recovery with data loss, so its outcome is unknown");
+            throw outcome.createError(id, LOST_RESULT_REASON);
         }
     }
 
@@ -312,16 +313,11 @@ public record RequestGuard(
     }
 
     private byte[] getFirstResult(Outcome outcome, Fingerprint fingerprint) {
-        if (outcome.status() == Status.ABORTED) {
-            throw invalid("Request " + id + " was ABORTED by a status query and is never applied");
+        if (outcome.hasResultOf(fingerprint)) {
+            return outcome.result();
         }
-        if (!outcome.fingerprint().matches(fingerprint)) {
-            throw id.createReuseError();
-        }
-        if (outcome.result().length == 0) {
-            throw invalid("Request " + id + " has the status " + outcome.status()
-                    + ", but its rows were lost in a recovery with data loss");
-        }
-        return outcome.result();
+        throw outcome.status() == Status.ABORTED || outcome.fingerprint().matches(fingerprint)
+                ? outcome.createError(id, LOST_RESULT_REASON)
+                : id.createReuseError();
     }
 }

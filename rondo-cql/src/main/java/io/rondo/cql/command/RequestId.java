@@ -8,6 +8,7 @@ import io.rondo.cql.bytes.Writers;
 import io.rondo.cql.type.Uuids;
 import io.rondo.cql.type.Values;
 import io.rondo.protocol.bytes.ByteWriter;
+import io.rondo.protocol.host.Clock;
 import io.rondo.protocol.row.Keys;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
@@ -68,6 +69,11 @@ public record RequestId(byte[] uuid) {
         return getMillis() < getFirstRetainedMillis(nowMicros);
     }
 
+    /** Whether the sweep may have deleted the outcome of this ID by the time of {@code clock}. */
+    public boolean mayBeDeleted(Clock clock) {
+        return isPastRetention(Math.min(clock.getClusterMicros(), clock.getCalendarMicros()));
+    }
+
     /** Whether this ID is refused at {@code nowMicros}, because its outcome would be kept too long. */
     boolean isTooFarAhead(long nowMicros) {
         return getMillis() > nowMicros / 1000 + RETENTION_MILLIS;
@@ -87,6 +93,11 @@ public record RequestId(byte[] uuid) {
     public CqlException createRetentionError() {
         return invalid(
                 "Request ID " + this + " is older than the retention period of 24 hours, so its outcome is unknown");
+    }
+
+    public CqlException createCutoffError() {
+        return invalid("Request ID " + this
+                + " may have been used before the upgrade to release 0.6.0, so its outcome is unknown");
     }
 
     CqlException createReuseError() {

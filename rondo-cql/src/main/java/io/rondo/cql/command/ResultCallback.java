@@ -32,7 +32,7 @@ public final class ResultCallback implements Callback<byte[]> {
     }
 
     /** Makes {@code error} replace that of {@link WriteProgram#createFailing}. A resent request binds to the same one. */
-    void setBindError(@Nullable CqlException error) {
+    public void setBindError(@Nullable CqlException error) {
         bindError = error;
     }
 
@@ -82,9 +82,12 @@ public final class ResultCallback implements Callback<byte[]> {
         executor.execute(() -> formatResult(encoded));
     }
 
-    /** Every error but a timeout tells the client that nothing was applied. */
+    /** Every error but a timeout or a stored status tells the client that nothing was applied. */
     private void failResult(byte[] encoded, CqlException error) {
-        execution.fail(CommandResult.isApplied(encoded) ? errorFactory.apply(Failure.TIMEOUT) : error);
+        execution.fail(
+                CommandResult.isApplied(encoded) && !(error instanceof StoredStatusException)
+                        ? errorFactory.apply(Failure.TIMEOUT)
+                        : error);
     }
 
     @Override

@@ -10,6 +10,11 @@ public interface ClusterMetadata {
     /** Decides which commands and syntax every node understands. */
     FeatureLevel getFeatureLevel();
 
+    /** A request ID up to this time may have been used before release 0.6.0. It keeps a stored outcome, and otherwise never runs. */
+    default long getIdCutoffMillis() {
+        return -1;
+    }
+
     /** The schema from which the plan was made, or a later one. */
     Schema getSchema();
 

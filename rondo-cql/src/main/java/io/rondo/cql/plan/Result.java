@@ -73,8 +73,7 @@ public sealed interface Result {
                     .filter(name -> !shownNames.contains(name))
                     .anyMatch(name -> keyNames.contains(name) || newNames.contains(name));
             if (hasMovedKey || (mayBeRenamedOrRetyped && Arrays.stream(indexes).anyMatch(index -> index < 0))) {
-                throw CqlException.invalid(
-                        "The request has run, but its rows have other columns than the prepared statement; query its status");
+                throw CqlException.invalid("The stored rows have other columns than the prepared statement");
             }
             ResultRows projected = new ResultRows();
             for (byte[] @Nullable [] row : rows.decode(columns.size())) {

@@ -163,7 +163,7 @@ final class Attempt implements Execution, Database {
 
     @Override
     public long getSchemaVersion() {
-        return isRunning && getPlanned().getPlan() != null
+        return isRunning && (isLookup || getPlanned().getPlan() != null)
                 ? getPlanned().getSchemaVersion()
                 : Command.ANY_SCHEMA_VERSION;
     }

@@ -62,6 +62,11 @@ record Environment(
     }
 
     @Override
+    public long getIdCutoffMillis() {
+        return getSchema().keyHistory().selectCutoffMillis(cluster.getIdCutoffMillis());
+    }
+
+    @Override
     public FeatureLevel getFeatureLevel() {
         return cluster.getFeatureLevel();
     }

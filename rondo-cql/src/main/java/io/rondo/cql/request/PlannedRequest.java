@@ -6,7 +6,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A statement or a batch, resolved against one version of the schema. Immutable. */
-sealed interface PlannedRequest permits PlannedStatement, PlannedBatch {
+sealed interface PlannedRequest permits PlannedStatement, PlannedBatch, PlannedLookup {
     /** Null unless the request reads or writes rows. */
     @Nullable
     Plan getPlan();

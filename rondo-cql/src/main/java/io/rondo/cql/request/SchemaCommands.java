@@ -204,7 +204,7 @@ final class SchemaCommands {
         return schema.version() > 0 && !schema.value().isRestoring();
     }
 
-    /** Bounds the inherited horizon of a schema that release 0.4.0 created. */
+    /** Bounds the inherited horizon of a schema that release 0.4.0 created, and records the ID cutoff. */
     CompletableFuture<?> recordUpgrade() {
         Schema schema = environment.schema().getSnapshot().value();
         return schema.equals(Schema.EMPTY) || applyUpgrade(schema).equals(schema)
@@ -242,7 +242,10 @@ final class SchemaCommands {
 
     private Schema applyUpgrade(Schema schema) {
         long nowMicros = environment.clock().getLatestMicros();
-        return schema.withUpgradeCompleted(nowMicros).withEarlierKeyChanges(nowMicros / 1000);
+        Schema bounded = schema.withUpgradeCompleted(nowMicros);
+        return environment.cluster().getFeatureLevel().supportsRelease07() && !schema.isRestoring()
+                ? bounded.withIdCutoff(environment.cluster().getIdCutoffMillis(), nowMicros / 1000)
+                : bounded;
     }
 
     /** Also waits for the fence of an earlier statement, because this one may reuse the name that it dropped. */

@@ -4,7 +4,7 @@ import io.rondo.cql.schema.Schema;
 import io.rondo.cql.schema.SchemaScope;
 import io.rondo.cql.syntax.DataStatement;
 import io.rondo.cql.syntax.ParsedStatement;
-import io.rondo.cql.syntax.QualifiedName;
+import io.rondo.cql.write.OutcomeLocator;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -17,22 +17,20 @@ import org.jspecify.annotations.Nullable;
  * @param keyspace that of names without one
  */
 record StatementSource(ParsedStatement parsed, @Nullable String keyspace) {
+    /** Null unless the statement is a write, batch or transaction. */
+    OutcomeLocator.@Nullable Source findCommandSource() {
+        return parsed.statement() instanceof DataStatement command && !(command instanceof DataStatement.Select)
+                ? new OutcomeLocator.Source(command, keyspace, parsed.markerCount())
+                : null;
+    }
+
     /** The keyspace and name of each table of a write, batch or transaction. Empty for other statements. */
     Set<List<String>> getCommandTableNames() {
-        Stream<QualifiedName> names = switch (parsed.statement()) {
-            case DataStatement.Modification write -> Stream.of(write.table());
-            case DataStatement.Batch batch -> batch.statements().stream().map(DataStatement.Modification::table);
-            case DataStatement.Transaction transaction ->
-                Stream.concat(
-                        Stream.concat(
-                                        transaction.lets().stream().map(DataStatement.Let::select),
-                                        transaction.selects().stream())
-                                .map(DataStatement.Select::table),
-                        transaction.statements().stream().map(DataStatement.Modification::table));
-            default -> Stream.of();
-        };
         SchemaScope scope = new SchemaScope(Schema.EMPTY, keyspace);
-        return names.map(name -> List.of(scope.getKeyspaceName(name), name.name()))
+        return Stream.ofNullable(findCommandSource())
+                .flatMap(source -> source.statement().streamParts())
+                .map(part -> List.of(
+                        scope.getKeyspaceName(part.table()), part.table().name()))
                 .collect(Collectors.toSet());
     }
 }

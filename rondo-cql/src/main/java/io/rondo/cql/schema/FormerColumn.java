@@ -46,16 +46,6 @@ public record FormerColumn(String keyspace, String table, Column column, boolean
         return successor != null && !isCompatible(column.type(), successor.type());
     }
 
-    /** Whether the column of this name in {@code current} has entered or left the partition key, or has another index or type in it. */
-    boolean changesPartitionKeyOf(Table current) {
-        Column successor = belongsTo(current) ? current.findColumn(column.name()) : null;
-        return successor != null
-                && (column.kind() == Column.Kind.PARTITION_KEY || successor.kind() == Column.Kind.PARTITION_KEY)
-                && (column.kind() != successor.kind()
-                        || column.position() != successor.position()
-                        || !column.type().equals(successor.type()));
-    }
-
     /** Whether {@code successor} had this name, and could misread a value of this type. */
     boolean conflictsWith(FormerColumn successor) {
         return getQualifiedName().equals(successor.getQualifiedName())

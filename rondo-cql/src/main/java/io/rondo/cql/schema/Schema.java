@@ -120,31 +120,35 @@ public record Schema(
      * table another partition key than it once had.
      */
     public Schema withKeyChangeAfter(Schema previous, long nowMillis) {
-        KeyHistory extended = keyHistory.withFormerTables(previous.getTables()
-                .filter(former -> {
-                    Table table = findTable(former.keyspace(), former.name());
-                    return table == null
-                            || (!table.columns().equals(former.columns())
-                                    && !Set.copyOf(table.columns()).containsAll(former.columns()));
-                })
-                .toList());
+        KeyHistory extended = keyHistory.withFormerTables(
+                previous.getTables()
+                        .filter(former -> {
+                            Table table = findTable(former.keyspace(), former.name());
+                            return table == null
+                                    || (!table.columns().equals(former.columns())
+                                            && !Set.copyOf(table.columns()).containsAll(former.columns()));
+                        })
+                        .toList(),
+                nowMillis);
+        if (getTables().count() > previous.getTables().count()) {
+            extended.checkCapacity();
+        }
         boolean hasKeyChange = getTables().anyMatch(table -> {
             Table former = previous.findTable(table.keyspace(), table.name());
             return (former == null || !former.getPartitionKey().equals(table.getPartitionKey()))
-                    && history.hadOtherPartitionKey(table);
+                    && extended.hasOtherKey(table);
         });
         return withKeyHistory(hasKeyChange ? extended.withChangeAt(nowMillis) : extended);
     }
 
-    /** Dates by {@code nowMillis} the changes of partition keys from before every node ran release 0.6.0, unless that is done already. */
-    public Schema withEarlierKeyChanges(long nowMillis) {
-        boolean hasUndatedChange = keyHistory.changeMillis() == 0
-                && !isRestoring
-                && history.formerColumns().stream().anyMatch(former -> {
-                    Table table = findTable(former.keyspace(), former.table());
-                    return table != null && former.changesPartitionKeyOf(table);
-                });
-        return hasUndatedChange ? withKeyHistory(keyHistory.withChangeAt(nowMillis)) : this;
+    /** Records {@link KeyHistory#cutoffMillis}, unless that is done already. No node of an earlier release may remain at {@code nowMillis}. */
+    public Schema withIdCutoff(long cutoffMillis, long nowMillis) {
+        if (keyHistory.hasCutoff()) {
+            return this;
+        }
+        // Release 0.6.0 evicted definitions without their keys, but only from a history of this size.
+        boolean mayLackKeys = new SchemaCodec().countExemptBytes(this) > KeyHistory.MAX_FORMER_TABLE_BYTES / 2;
+        return withKeyHistory(keyHistory.withBounds(mayLackKeys ? nowMillis : 0, cutoffMillis));
     }
 
     public @Nullable Table findTable(String keyspaceName, String tableName) {

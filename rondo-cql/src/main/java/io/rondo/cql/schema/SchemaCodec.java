@@ -35,7 +35,6 @@ public final class SchemaCodec implements StoredValue.Codec<Schema> {
 
     private static final int IS_DESCENDING = 1;
 
-    /** Set only once every node runs release 0.6.0. */
     private static final int HAS_CANONICAL_NAN = 2;
 
     /** The constraints of the column follow. Set only at the feature level of release 0.7.0. */
@@ -93,9 +92,7 @@ public final class SchemaCodec implements StoredValue.Codec<Schema> {
                 : new InheritedHorizon(Horizon.decode(reader.readBytes()), reader.readLong());
         boolean isRestoring = reader.getRemaining() > 0 && reader.readBoolean();
         List<InheritedLoss> losses = reader.getRemaining() == 0 ? List.of() : reader.readList(InheritedLoss::read);
-        long keyChangeMillis = reader.getRemaining() == 0 ? 0 : reader.readLong();
-        List<Table> formerTables =
-                reader.getRemaining() == 0 ? List.of() : reader.readList(SchemaCodec::readQualifiedTable);
+
         return new Schema(
                 keyspaces,
                 nextTableId,
@@ -103,7 +100,7 @@ public final class SchemaCodec implements StoredValue.Codec<Schema> {
                 fenceVersion,
                 horizon.withLosses(losses),
                 isRestoring,
-                new KeyHistory(keyChangeMillis, formerTables));
+                readKeyHistory(reader));
     }
 
     /** A former column is larger than a live one, so a DROP can grow the schema. */
@@ -151,6 +148,28 @@ public final class SchemaCodec implements StoredValue.Codec<Schema> {
     private static void writeKeyHistory(KeyHistory history, ByteWriter writer) {
         writer.writeLong(history.changeMillis())
                 .writeList(history.formerTables(), (target, each) -> writeQualifiedTable(each, target));
+        if (history.hasCutoff()) {
+            writer.writeList(history.formerKeys(), (target, key) -> {
+                        writeQualifiedTable(key.table(), target);
+                        target.writeLong(key.removedMillis());
+                    })
+                    .writeLong(history.evictedMillis())
+                    .writeLong(history.cutoffMillis());
+        }
+    }
+
+    private static KeyHistory readKeyHistory(ByteReader reader) {
+        long changeMillis = reader.getRemaining() == 0 ? 0 : reader.readLong();
+        List<Table> formerTables =
+                reader.getRemaining() == 0 ? List.of() : reader.readList(SchemaCodec::readQualifiedTable);
+        return reader.getRemaining() == 0
+                ? new KeyHistory(changeMillis, formerTables, List.of(), 0, KeyHistory.UNRECORDED)
+                : new KeyHistory(
+                        changeMillis,
+                        formerTables,
+                        reader.readList(input -> new KeyHistory.FormerKey(readQualifiedTable(input), input.readLong())),
+                        reader.readLong(),
+                        reader.readLong());
     }
 
     private static Table readQualifiedTable(ByteReader reader) {

@@ -51,11 +51,6 @@ public record SchemaHistory(BitSet redefinedNames, List<FormerColumn> formerColu
         return redefinedNames.get(getFilterIndex(table));
     }
 
-    /** Whether a statement may have named another token under an earlier definition of {@code table}. */
-    public boolean hadOtherPartitionKey(Table table) {
-        return mayBeRedefined(table) && formerColumns.stream().anyMatch(former -> former.changesPartitionKeyOf(table));
-    }
-
     /** The former columns whose values a column of {@code table} could misread. */
     public Stream<FormerColumn> findConflicts(Table table) {
         return mayBeRedefined(table)

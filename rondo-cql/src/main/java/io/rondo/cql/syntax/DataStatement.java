@@ -2,10 +2,28 @@ package io.rondo.cql.syntax;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A statement that reads or writes rows. */
 public sealed interface DataStatement extends Statement {
+    /** A read or write of one table. */
+    sealed interface Part extends DataStatement {
+        QualifiedName table();
+    }
+
+    /** The reads of this statement, and then its writes. */
+    default Stream<Part> streamParts() {
+        return switch (this) {
+            case Part part -> Stream.of(part);
+            case Batch batch -> batch.statements().stream().map(Part.class::cast);
+            case Transaction transaction ->
+                Stream.concat(
+                        Stream.concat(transaction.lets().stream().map(Let::select), transaction.selects().stream()),
+                        transaction.statements().stream());
+        };
+    }
+
     /** {@code selectors} is empty for {@code *}. */
     record Select(
             QualifiedName table,
@@ -18,7 +36,7 @@ public sealed interface DataStatement extends Statement {
             @Nullable Expression perPartitionLimit,
             @Nullable Expression limit,
             boolean allowsFiltering)
-            implements DataStatement {}
+            implements Part {}
 
     /** {@code text} is the expression as typed. */
     record Selector(Expression expression, @Nullable String alias, String text) {}
@@ -45,8 +63,7 @@ public sealed interface DataStatement extends Statement {
     /** {@code target = value}. The parser expands {@code a += x} and {@code a -= x} to {@code a = a + x} and so on. */
     record Assignment(Expression target, Expression value) {}
 
-    sealed interface Modification extends DataStatement {
-        QualifiedName table();
+    sealed interface Modification extends Part {
 
         Using using();
 

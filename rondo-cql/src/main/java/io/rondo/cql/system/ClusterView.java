@@ -73,6 +73,11 @@ public interface ClusterView {
 
     FeatureLevel getFeatureLevel();
 
+    /** A time by which every node of a release before 0.6.0 had stopped, or 0 if this cluster never had one. */
+    default long getIdCutoffMillis() {
+        return 0;
+    }
+
     /** Why this node refuses to read and write rows for clients, or null if it does not. */
     default @Nullable String findImpairment() {
         return null;

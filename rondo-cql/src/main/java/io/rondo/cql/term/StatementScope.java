@@ -7,7 +7,9 @@ import io.rondo.cql.schema.SchemaScope;
 import io.rondo.cql.syntax.QualifiedName;
 import io.rondo.cql.type.ColumnSpec;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** What the parts of one statement share while it is planned: the schema, and the bind markers found so far. */
@@ -34,6 +36,18 @@ public final class StatementScope {
             list.add(variable);
         }
         return list;
+    }
+
+    /** The names of the markers that have been compiled so far, by their index. */
+    public Map<Integer, String> getMarkerNames() {
+        Map<Integer, String> names = new HashMap<>();
+        for (int index = 0; index < variables.length; index++) {
+            ColumnSpec variable = variables[index];
+            if (variable != null) {
+                names.put(index, variable.name());
+            }
+        }
+        return names;
     }
 
     public int getMarkerCount() {

@@ -57,7 +57,13 @@ public final class Json {
     public static List<byte @Nullable []> parseObject(
             List<String> names, List<DataType> types, String json, byte @Nullable [] omitted) {
         return Json.<List<byte @Nullable []>>readDocument(
-                json, parser -> new Json().readObject(names, types, parser, omitted));
+                json, parser -> new Json().readObject(names, types, parser, omitted, false));
+    }
+
+    /** As {@link #parseObject}, but skips the members that are not among {@code names}. */
+    public static List<byte @Nullable []> parseMembers(List<String> names, List<DataType> types, String json) {
+        return Json.<List<byte @Nullable []>>readDocument(
+                json, parser -> new Json().readObject(names, types, parser, null, true));
     }
 
     private static <T extends @Nullable Object> T readDocument(String json, Reader<T> reader) {
@@ -114,7 +120,7 @@ public final class Json {
         addBytes(Integer.BYTES
                 * (type instanceof StructType struct ? struct.fieldTypes().size() : 1));
         if (type instanceof UserType user) {
-            return StructType.pack(readObject(user.fieldNames(), user.fieldTypes(), parser, null));
+            return StructType.pack(readObject(user.fieldNames(), user.fieldTypes(), parser, null, false));
         }
         checkShape(
                 parser.hasToken(type instanceof MapType ? JsonToken.START_OBJECT : JsonToken.START_ARRAY),
@@ -156,18 +162,27 @@ public final class Json {
     }
 
     private List<byte @Nullable []> readObject(
-            List<String> names, List<DataType> types, JsonParser parser, byte @Nullable [] omitted) throws IOException {
+            List<String> names,
+            List<DataType> types,
+            JsonParser parser,
+            byte @Nullable [] omitted,
+            boolean skipsUnknownMembers)
+            throws IOException {
         checkShape(parser.hasToken(JsonToken.START_OBJECT), "object", parser);
         List<byte @Nullable []> values = new ArrayList<>(Collections.<byte @Nullable []>nCopies(names.size(), omitted));
         while (parser.nextToken() == JsonToken.FIELD_NAME) {
             String key = parser.getText();
             boolean isQuoted = key.length() > 1 && key.startsWith("\"") && key.endsWith("\"");
             int index = names.indexOf(isQuoted ? key.substring(1, key.length() - 1) : key.toLowerCase(Locale.ROOT));
-            if (index < 0) {
+            if (index < 0 && !skipsUnknownMembers) {
                 throw new UnknownNameException("The JSON object has the unknown column or field " + key);
             }
             parser.nextToken();
-            values.set(index, readValue(types.get(index), parser));
+            if (index < 0) {
+                parser.skipChildren();
+            } else {
+                values.set(index, readValue(types.get(index), parser));
+            }
         }
         return values;
     }

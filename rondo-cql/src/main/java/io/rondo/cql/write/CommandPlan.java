@@ -1,12 +1,15 @@
 package io.rondo.cql.write;
 
+import static java.util.Objects.requireNonNull;
+
 import io.rondo.cql.CqlException;
 import io.rondo.cql.Features;
 import io.rondo.cql.command.CommandResult;
-import io.rondo.cql.command.OutcomeLookup;
+import io.rondo.cql.command.Outcome;
 import io.rondo.cql.command.RequestId;
 import io.rondo.cql.command.ResultCallback;
 import io.rondo.cql.command.Status;
+import io.rondo.cql.command.StoredStatusException;
 import io.rondo.cql.command.WriteProgram;
 import io.rondo.cql.plan.Execution;
 import io.rondo.cql.plan.Plan;
@@ -17,8 +20,6 @@ import io.rondo.cql.schema.Schema;
 import io.rondo.cql.schema.SchemaCodec;
 import io.rondo.cql.term.VolatileValues;
 import io.rondo.cql.type.ColumnSpec;
-import io.rondo.protocol.host.Clock;
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
@@ -30,11 +31,7 @@ import org.jspecify.annotations.Nullable;
 public abstract sealed class CommandPlan implements Plan permits WritePlan, TransactionPlan {
     record BoundWrite(long[] tokens, WriteProgram program, Function<CommandResult, Result> formatter) {}
 
-    /** Equal for two lookups of one request that find the same outcome. */
-    public record LookupKey(long token, @Nullable ByteBuffer digest) {}
-
     private volatile byte @Nullable [] encodedDefinitions;
-    private volatile @Nullable List<CommandPlan> formerPlans;
 
     abstract Submitter getSubmitter();
 
@@ -77,15 +74,15 @@ public abstract sealed class CommandPlan implements Plan permits WritePlan, Tran
                         bound.tokens(),
                         context == null ? bound.program() : bound.program().withResultContext(context),
                         !volatileValues.getValues().isEmpty(),
-                        result -> result.context() == null || Arrays.equals(result.context(), context)
+                        result -> Arrays.equals(result.context(), context)
+                                        || (result.context() == null && !precedesCutoff(execution, requestId))
                                 ? bound.formatter().apply(result)
                                 : formatFirstAnswer(execution, result));
 
         if (requestId != null
-                && FormerKeyLookup.mayPrecedeKeyChange(requestId, execution)
-                && !getFormerPlans(execution.getCluster().getSchema()).isEmpty()) {
-            new FormerKeyLookup(execution, submission)
-                    .start(getFormerPlans(execution.getCluster().getSchema()), bound.tokens());
+                && FormerKeyLookup.isNeeded(
+                        requestId, execution.getCluster().getSchema().keyHistory())) {
+            FormerKeyLookup.submitIfAbsent(execution, getSource(), requestId, bound.tokens(), submission);
         } else {
             submission.run();
         }
@@ -97,51 +94,20 @@ public abstract sealed class CommandPlan implements Plan permits WritePlan, Tran
                 "Transaction ID: " + (requestId == null || tokens.length == 0 ? "none" : tokens[0] + ":" + requestId));
     }
 
-    /**
-     * Answers {@code execution} from the stored outcome of its request ID, or else runs {@code onAbsent}, unless the ID is past
-     * its retention. The request is never applied.
-     *
-     * @param triedKeys those of the earlier lookups for {@code execution}, to which this one is added
-     * @return false if there is nothing new to look up; {@code onAbsent} then does not run
-     */
-    public final boolean lookUpOutcome(Execution execution, Set<LookupKey> triedKeys, Runnable onAbsent) {
-
-        RequestId requestId = getSubmitter().bindRequestId(execution);
-        if (requestId == null) {
+    /** Answers {@code execution} with the result in {@code outcome} if that belongs to the request of this plan, and otherwise returns false. */
+    public final boolean tryRepeatResult(Execution execution, Outcome outcome) {
+        if (!outcome.hasResultOf(getSubmitter().createFingerprint(execution))) {
             return false;
         }
-        LookupKey key = bindLookupKey(execution);
-        if (key == null || !triedKeys.add(key)) {
-            return false;
-        }
-        CqlException bindError = findBindError(execution);
         ResultCallback callback = new ResultCallback(
                 execution, CqlException::ofWriteFailure, result -> formatFirstAnswer(execution, result));
-        Clock clock = execution.getClock();
-        // The request's current token cannot tell that the sweep has deleted its outcome from this one.
-        Runnable checkedOnAbsent = () -> {
-            if (requestId.isPastRetention(Math.min(clock.getClusterMicros(), clock.getCalendarMicros()))) {
-                execution.fail(requestId.createRetentionError());
-            } else {
-                onAbsent.run();
-            }
-        };
-        new OutcomeLookup(requestId, callback, checkedOnAbsent)
-                .submit(execution, key.token(), getSubmitter().createFingerprint(execution), bindError);
+        callback.setBindError(findBindError(execution));
+        callback.onSuccess(outcome.result());
         return true;
     }
 
     public final boolean hasRequestIdClause() {
         return getSubmitter().hasRequestIdClause();
-    }
-
-    /** Null if the request names no partition. Throws if its partition keys are invalid. */
-    final @Nullable LookupKey bindLookupKey(Execution execution) {
-        long[] tokens = getSubmitter().bindTokens(execution, error -> {
-            throw error;
-        });
-        byte[] digest = getSubmitter().createFingerprint(execution).digest();
-        return tokens.length == 0 ? null : new LookupKey(tokens[0], digest == null ? null : ByteBuffer.wrap(digest));
     }
 
     /** After a reported error, a term has a placeholder value, which a later check may refuse. The reported error then stands. */
@@ -174,12 +140,39 @@ public abstract sealed class CommandPlan implements Plan permits WritePlan, Tran
         }
     }
 
-    /** Binds the request as its first attempt did. An outcome from before release 0.6.0 has no context, so this plan formats it. */
+    /** The answer of the first attempt. If that cannot be repeated, the error has its status. */
     private Result formatFirstAnswer(Execution execution, CommandResult result) {
         Result plain = formatWithoutRows(result);
         if (plain != null) {
             return plain;
         }
+        RequestId id = requireNonNull(getSubmitter().bindRequestId(execution));
+        try {
+            if (result.context() == null && precedesCutoff(execution, id) && needsContext(execution)) {
+                throw CqlException.invalid("A release before 0.6.0 has stored the rows without their definitions");
+            }
+            return formatStoredRows(execution, result);
+        } catch (CqlException e) {
+            e.throwUnlessValidationError();
+            throw new StoredStatusException(id, result.status(), "its result cannot be repeated: " + e.getMessage());
+        }
+    }
+
+    private static boolean precedesCutoff(Execution execution, @Nullable RequestId id) {
+        return id != null && id.getMillis() <= execution.getCluster().getIdCutoffMillis();
+    }
+
+    /** Whether an earlier attempt may have had other table definitions or times than this one. */
+    private boolean needsContext(Execution execution) {
+        VolatileValues volatileValues = new VolatileValues(List.of());
+        bindOrReport(execution, volatileValues);
+        return !volatileValues.getValues().isEmpty()
+                || getSource().tables().stream()
+                        .anyMatch(execution.getCluster().getSchema().history()::mayBeRedefined);
+    }
+
+    /** Binds the request as its first attempt did. */
+    private Result formatStoredRows(Execution execution, CommandResult result) {
         ResultContext context = result.context() == null ? null : ResultContext.decode(result.context());
         CommandPlan plan = context == null ? this : getSource().planner().apply(context.decodeSchema());
         VolatileValues volatileValues = new VolatileValues(context == null ? List.of() : context.volatileValues());
@@ -198,15 +191,6 @@ public abstract sealed class CommandPlan implements Plan permits WritePlan, Tran
                 .filter(Column::isPrimaryKey)
                 .map(Column::name)
                 .collect(Collectors.toSet());
-    }
-
-    private List<CommandPlan> getFormerPlans(Schema schema) {
-        List<CommandPlan> plans = formerPlans;
-        if (plans == null) {
-            plans = FormerKeyLookup.planUnderFormerKeys(getSource(), schema);
-            formerPlans = plans;
-        }
-        return plans;
     }
 
     private byte[] getEncodedDefinitions() {

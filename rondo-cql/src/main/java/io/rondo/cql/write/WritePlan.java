@@ -100,6 +100,9 @@ public final class WritePlan extends CommandPlan {
                         .filter(Objects::nonNull)
                         .findFirst()
                         .orElse(null),
+                plans.stream()
+                        .flatMap(plan -> plan.getSource().statements().stream())
+                        .toList(),
                 schema -> {
                     Map<WritePlan, WritePlan> replanned = new HashMap<>();
                     return combine(
@@ -197,7 +200,10 @@ public final class WritePlan extends CommandPlan {
             entries.add(new Entry(
                     statement, 0, new StatementHash(List.of(statement.layout().table()), syntax)));
         }
-        PlanSource source = PlanSource.capture(scope, otherScope -> plan(statements, using, batchKind, otherScope));
+        PlanSource source = PlanSource.capture(
+                scope,
+                new DataStatement.Batch(DataStatement.Batch.Kind.LOGGED, using, statements),
+                otherScope -> plan(statements, using, batchKind, otherScope));
         return new WritePlan(entries, scope.getVariables(), requestIds, batchKind, () -> source);
     }
 

@@ -65,6 +65,10 @@ public record ClusterState(
 
     /** The founder's wall clock at the founding, or 0 if it ran release 0.5.0 or earlier. */
     public long getFoundingMicros() {
+        return getFoundingMicros(clusterId);
+    }
+
+    public static long getFoundingMicros(UUID clusterId) {
         return clusterId.version() == TIME_BASED_UUID_VERSION ? (clusterId.getMostSignificantBits() >>> 16) * 1000 : 0;
     }
 

@@ -337,9 +337,11 @@ class FirstAnswerTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"k int, c int, v float, PRIMARY KEY (k, c)", "k int PRIMARY KEY, a int, v int"})
-    void gocqlGetsNoValueInAColumnThatCannotShowIt(String definition) throws IOException {
-        assertThat(resendAsGocqlAfter("DROP TABLE ks.w; CREATE TABLE ks.w (" + definition + ")"))
-                .isNotInstanceOf(Rows.class);
+    void gocqlGetsTheStatusIfItsColumnsCannotShowTheRows(String definition) throws IOException {
+        assertError(
+                resendAsGocqlAfter("DROP TABLE ks.w; CREATE TABLE ks.w (" + definition + ")"),
+                ErrorCode.INVALID,
+                "has the status APPLIED");
     }
 
     /** Runs a {@code SELECT *} transaction before {@code changes}, and prepares and resends it after them. */

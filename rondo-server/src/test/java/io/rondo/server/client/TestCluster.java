@@ -97,6 +97,7 @@ final class TestCluster implements AutoCloseable {
     volatile long lastDeadlineMicros;
 
     volatile double joinProgress = 1;
+    volatile long idCutoffMillis;
     volatile FeatureLevel featureLevel = FeatureLevel.LATEST;
 
     /** Whether a schema change reaches the other nodes without their asking. */
@@ -278,6 +279,11 @@ final class TestCluster implements AutoCloseable {
                     .filter(node -> node != this)
                     .map(TestNode::getLocalNode)
                     .toList();
+        }
+
+        @Override
+        public long getIdCutoffMillis() {
+            return idCutoffMillis;
         }
 
         @Override
