@@ -70,5 +70,7 @@ versions are measured against it.
 - [Sick nodes and greedy clients](sick-nodes.md)
 - [Open proposals](open-proposals.md)
 - [Outcomes as deltas](outcome-deltas.md)
+- [One feature level, and one earlier release](feature-level.md)
+- [Resends after a schema change](resends-after-schema-changes.md)
 - [Expensive requests](expensive-requests.md)
 - [Trades, drops, batches and large values](other-workloads.md)

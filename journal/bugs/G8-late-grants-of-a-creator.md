@@ -8,3 +8,5 @@
 - **Tests.** `AccessControlTest.pausedCreationGrantsNothingOnALaterTableOfItsName`, `creationRepeatsItsWriteAfterAConcurrentChangeOfRoles`; `RegisterTest.jointWriteAppliesToBothRegistersOrNeither`.
 - **Cost.** A command tag, and a version of the roles for each such statement.
 - **What remains.** Earlier releases cannot decode the command, so the grants are a second write until every node runs 0.6.0.
+
+**In 0.7.0.** This release [runs beside 0.6.0 only](../feature-level.md), so the schema and the grants always change in one command. The second write is deleted (`AccessControlTest`).

@@ -1,4 +1,4 @@
-# K14: a role can abort another role's request, and could take its ID (partly fixed)
+# K14: a role can abort another role's request, and could take its ID
 
 - **Found by** the developers (models), as a documented limit.
 - **Symptom.** A role with `MODIFY` on one table predicted a UUID, and queried its status or wrote with it. Another role's request on another table was then refused.
@@ -13,3 +13,5 @@
 - **Tests.** `RequestOwnerTest`. `requestNeverAppliesAfterAnotherRoleWasToldOfItsAbort` covers the regression, and `roleCannotAbortARequestOnTablesThatItMayNotModify` is expected to fail.
 - **Cost.** With logins, a command carries the names of its role and tables, and so does an outcome, unless the role may modify all keyspaces. Owners need 0.6.0 on every node.
 - **Limit.** If the role's own request has not run, a query on `system.transactions` gets the status of another role's request with that ID on any table that both may modify.
+
+**In 0.7.0.** Fixed by a narrower meaning of `ABORTED`. An abort has an owner again: it stops the requests of the querying role, and those of any role that name a table which the querying role may modify. The answer speaks for exactly those requests. IDs of version 7 have owners too, because a role could learn one and use it first. With logins, each such command and outcome carries the names of its role and tables. Test: `RequestOwnerTest`, for both versions.

@@ -16,3 +16,5 @@ with the watermark rule of 0.4.0, and so shows the watermark that makes that rel
 `RequestRetentionTest.idFromBeforeTheUpgradeIsRefusedByItsAge` is expected to fail.
 
 **Cost.** While a replica of 0.4.0 lags, its peers keep such writes and all later ones in memory until a barrier has passed their commit.
+
+**In 0.7.0.** This release [runs beside 0.6.0 only](../feature-level.md), so (1) and its code are gone. For (2), the error is the rule of the ID cutoff. Test: `TransportTest.refusesRelease05WithTheUpgradeStep`.

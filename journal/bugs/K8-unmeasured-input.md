@@ -26,3 +26,5 @@ It now takes 16: `LargeInputScenarioTest.commandWithManyTokensGathersThemInFewRo
 A read of one token, and a merged read, now ends at a common limit (`BoundedQuery`). A snapshot of several reads only those that a measurement has found to fit. A small snapshot's
 command gives up above 1 MiB, and any other read, reclaim or prune above 192 MiB (`BoundedCommand`, tag 12). Tests: `LargeRowReadTest` and `BoundedReadScenarioTest`.
 It costs a further fetch for such rows, and a measurement for each later page of a snapshot.
+
+**In 0.7.0.** The cases beside an earlier release are gone, because this release [runs beside 0.6.0 only](../feature-level.md).

@@ -6,3 +6,5 @@
 - **Fix.** None is safe. A node of 0.4.0 gives one ID to the preparations before and after the change, a driver needs one ID on all nodes, and a value carries no type.
   So a node that serves the new client also stores the old client's values as the new type. Refusing such DDL during the upgrade would only fail another valid request.
 - **Test.** `StalePreparedStatementTest.idOfARecreatedTableIsThatOfRelease04WhileItsNodesRemain`, expected to fail.
+
+**In 0.7.0.** The trigger is gone, because this release [runs beside 0.6.0 only](../feature-level.md).

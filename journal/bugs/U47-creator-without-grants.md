@@ -6,3 +6,5 @@
 - **Fix.** That of [G8](G8-late-grants-of-a-creator.md), once every node runs 0.6.0. Test: `AccessControlTest.creatorHasItsGrantsAfterRepeatingAnInterruptedCreation`.
 - **Rejected on paper.** Granting on a resend would let any role with `CREATE` take an existing table. Granting first would give the grants to the loser of a race.
 - **Not affected.** `CREATE ROLE` is one write, and has no automatic grants.
+
+**In 0.7.0.** This release [runs beside 0.6.0 only](../feature-level.md), so the schema and the grants always change in one command. The second write is deleted (`AccessControlTest`).

@@ -17,3 +17,5 @@
   (`TtlStartTest.clusterThatLostEveryClockFileIgnoresFastWallClocks`, expected to fail). By the code, any other cluster waits for a time. Resuming from the journal's timestamps was not tried.
 - **Tests.** `DataDirectoryTest`: `detectsMissingMembershipFile`, `detectsMembershipFileOfAnotherDirectory`, `resumesInterruptedMigrationOfMembershipFiles`.
 - **Cost.** Part of data format 4. The first write of each file also rewrites the identity. A node that loses such a file copies all of its ranges again.
+
+**In 0.7.0.** A node refuses an older directory without `clock`, and changes no file, so that its own release can save the time first. Test: `DataDirectoryTest.refusesOlderDirectoryWithoutAClockFileAndLeavesItsFormat`.

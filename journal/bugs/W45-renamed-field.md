@@ -10,3 +10,5 @@
   `renameDuringAnUpgradeKeepsTheIdOfRelease05` expects that failure.
 - **Cost.** After a rename, a Python application must prepare again, and a running Node.js client cannot bind null to the field. The schema has up to 2 KiB more, which earlier releases keep.
 - **Tests.** `writeFromBeforeARenameIsAppliedIfItCannotHaveLostTheField` and `pythonWriteWithTheOldNameOfAFieldIsRefused` in `StalePreparedStatementTest`.
+
+**In 0.7.0.** This release [runs beside 0.6.0 only](../feature-level.md), so every such change alters the ID, also during an upgrade (`StalePreparedStatementTest`). An upgrade from an earlier release needs a restart of the clients.

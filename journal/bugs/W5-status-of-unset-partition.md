@@ -10,3 +10,5 @@
 - **Open.** That query still says `ABORTED`, as in 0.5.0. The earlier release stored nothing in that token, and the query names no other, so its range cannot tell the request from one that was never sent.
   Only a scan of all ranges could. Test of both: `RequestRetentionIT.requestOfThePreviousReleaseWithAnUnwrittenPartitionKeepsItsOutcome`, whose status is expected to fail.
 - **Cost.** An `UPDATE` with only unset values now goes through consensus.
+
+**In 0.7.0.** That query gets an error, by the [ID cutoff](../feature-level.md). The same test checks it.

@@ -6,3 +6,5 @@
 - **Fix.** For Node.js, the ID of a statement that binds such a column includes the new type, as in [W45](W45-renamed-field.md). `UNPREPARED` alone would not do, because the driver resends a batch with the old encoders.
 - **Test.** `StalePreparedStatementTest.nodeJsWriteFromBeforeAWideningIsRefused`. `nodeJsWriteFromBeforeAWideningDuringAnUpgradeIsRefused` is expected to fail.
 - **Cost.** Those statements fail until a new client prepares them. A widening before every node runs 0.6.0 changes no ID.
+
+**In 0.7.0.** This release [runs beside 0.6.0 only](../feature-level.md), so every such change alters the ID, also during an upgrade (`StalePreparedStatementTest`). An upgrade from an earlier release needs a restart of the clients.

@@ -9,3 +9,5 @@
 - **Regression, fixed:** At first that scan always timed out. A tester (a model) showed it. Test: `ScanTest.staticOnlyRowIsReturnedAfterRowsOfADroppedColumn`.
 - **Regression, fixed:** It still timed out while its token was being written. The scan now removes the cells of dropped columns, as the sweep would, until one read covers the partition. Test: `ScanTest.scanPassesRowsOfADroppedColumnWhileTheirTokenIsWritten`.
 - **What remains:** It removes nothing while nodes of 0.4.0 remain, or while a majority of some range has not confirmed the last schema fence, because a statement could still read the column.
+
+**In 0.7.0.** The cases beside an earlier release are gone, because this release [runs beside 0.6.0 only](../feature-level.md).

@@ -15,3 +15,5 @@
   [The lookup of first answers](W18-resend-after-schema-change.md) now plans and binds under `LegacyValidation`, which accepts short years, short UUIDs in JSON, `counter_as_blob` of a bigint, `to_date(?)` and `token` of a long key. Such a plan never runs.
   Release 0.4.0 has no command for a lookup, so while its nodes remain, such a request is submitted as an error, which uses up a new ID. Test: `RequestRetentionIT.resendThatOnlyThePreviousReleaseAcceptsGetsTheFirstAnswer`.
 - **What remains**, by reading. The lookup keeps the new limits on memory and computed values, which protect the heap. It also refuses a JSON object that repeats a member whose first value is invalid.
+
+**In 0.7.0.** `LegacyValidation` and the check during an upgrade are deleted. Such a resend gets an error with its status, or, if its partition key is invalid now, that of the [ID cutoff](../feature-level.md). Test: `RequestRetentionIT.resendThatOnlyThePreviousReleaseAcceptsGetsItsResultOrStatus`.

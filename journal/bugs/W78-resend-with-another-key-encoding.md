@@ -10,3 +10,5 @@
 - **Test.** `RequestRetentionIT.resendWhoseKeyThePreviousReleaseEncodedDifferentlyAppliesOnce`.
 - **What remains.** A row keeps the bytes that it was written with, so the same expression no longer names it, in a read or a status query. By reading, a resend is not found if its table's partition key has changed too, or if it also has [input that is now refused](W71-abbreviated-year.md).
 - **Cost.** Two more plans for such a statement. If its token differs, one or two more commits, and `Invalid` during the upgrade.
+
+**In 0.7.0.** The [ID cutoff](../feature-level.md) replaces the old evaluation: such a resend or status query gets an error, and never runs. Writing such rows again is a step of the upgrade to 0.6.0.
