@@ -35,4 +35,4 @@ A readable row whose key matches the filter, or has none, is either current or a
 
 The command also erased every copy but the survivor's, such as a joiner's or that of a second survivor of five. It now first compares those by digests, and their holders export the differences. The range has no majority, so no new write commits meanwhile.
 
-**Tests.** `DamageScenarioTest.forcedRecovery…`, `RowScriptTest`, `DamagedRowsIT.versionsBehindADamagedBlock…` and `RecoverRangeIT.rowsOfAnErasedCopy…`. Slices over damaged keys still fail until the command has run.
+**Tests.** `DamageScenarioTest.forcedRecovery…`, `RowScriptTest`, `DamagedRowsIT.versionsBehindADamagedBlock…` and `rowsOfAnErasedCopy…`. Slices over damaged keys still fail until the command has run.

@@ -4,12 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.datastax.oss.driver.api.core.CqlSession;
+import com.datastax.oss.driver.api.core.cql.Row;
 import com.datastax.oss.driver.api.core.cql.SimpleStatement;
 import com.datastax.oss.driver.api.core.metadata.Node;
 import io.rondo.cli.TestCluster.CommandResult;
 import io.rondo.cli.admin.StatusReport;
 import io.rondo.cli.api.AdminClient;
+import io.rondo.cql.Murmur3Partitioner;
+import io.rondo.cql.type.Values;
+import io.rondo.protocol.ring.Ranges;
 import io.rondo.server.admin.ClusterStatus;
+import io.rondo.server.admin.CopyComparison;
 import io.rondo.server.metrics.NodeStatus;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -17,6 +22,8 @@ import java.nio.ByteBuffer;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Random;
 import java.util.function.Function;
 import java.util.regex.Pattern;
@@ -28,6 +35,7 @@ import org.junit.jupiter.api.io.TempDir;
 class DamagedRowsIT {
     private static final int ROW_COUNT = 800;
     private static final int VALUE_BYTES = 16 << 10;
+    private static final String INSERT_ITEM = "INSERT INTO game.items (id, value) VALUES (?, ?)";
 
     @TempDir
     private Path directory;
@@ -153,16 +161,14 @@ class DamagedRowsIT {
     void versionsBehindADamagedBlockAreExportedAndCanBeImported() throws IOException {
         try (TestCluster cluster = new TestCluster(directory)) {
             cluster.start("--nodes 1 --replication-factor 1");
-            String insert = "INSERT INTO game.items (id, value) VALUES (?, ?)";
             ByteBuffer oldValue = ByteBuffer.wrap(new byte[] {7});
             try (CqlSession session = cluster.connect(1)) {
-                session.execute("CREATE KEYSPACE game WITH replication = {'class': 'NetworkTopologyStrategy'}");
-                session.execute("CREATE TABLE game.items (id int PRIMARY KEY, value blob)");
-                IntStream.range(0, 100).forEach(id -> session.execute(insert, id, oldValue));
+                createItemTable(session);
+                IntStream.range(0, 100).forEach(id -> session.execute(INSERT_ITEM, id, oldValue));
             }
             cluster.run("restart --graceful --all");
             try (CqlSession session = cluster.connect(1)) {
-                IntStream.range(0, 100).forEach(id -> session.execute(insert, id, createValue(id)));
+                IntStream.range(0, 100).forEach(id -> session.execute(INSERT_ITEM, id, createValue(id)));
             }
             cluster.run("stop");
             flipBits(cluster.getNodeDirectory(1).resolve("data/rows"));
@@ -175,18 +181,60 @@ class DamagedRowsIT {
                     .contains("exported-rows");
             await().atMost(TestCluster.TIMEOUT).until(() -> cluster.readMetric(1, "rondo_damaged_rows") == 0);
 
-            try (CqlSession session = cluster.connect(1);
-                    DirectoryStream<Path> files =
-                            Files.newDirectoryStream(cluster.getNodeDirectory(1).resolve("data/exported-rows"))) {
+            try (CqlSession session = cluster.connect(1)) {
                 String select = "SELECT value FROM game.items";
                 int deletedCount = 100 - session.execute(select).all().size();
-                files.forEach(file -> TestCluster.runSuccessfully("shell", "--host", host, "-f", file.toString()));
+                importExportedRows(cluster, 1, host);
 
                 assertThat(deletedCount).isPositive();
                 assertThat(session.execute(select).all())
                         .hasSize(100)
                         .filteredOn(row -> oldValue.equals(row.getByteBuffer(0)))
                         .hasSize(deletedCount);
+            }
+        }
+    }
+
+    /** Node 4 is the survivor, because it is whole. Node 5 is damaged, but only it has the rows. */
+    @Test
+    void rowsOfAnErasedCopyAreExportedUnlessTheSurvivorHasThem() throws IOException {
+        try (TestCluster cluster = new TestCluster(directory)) {
+            cluster.start("--nodes 5 --replication-factor 5 --ranges 2");
+            List<Integer> ids = IntStream.iterate(0, id -> id + 1)
+                    .filter(id -> Murmur3Partitioner.getToken(Values.ofInt(id)) < 0)
+                    .limit(300)
+                    .boxed()
+                    .toList();
+            try (CqlSession session = cluster.connect(1)) {
+                createItemTable(session);
+                session.execute(INSERT_ITEM, ids.getFirst(), createValue(ids.getFirst()));
+            }
+            cluster.run("kill --node 4");
+            try (CqlSession session = cluster.connect(1)) {
+                ids.subList(1, 300).forEach(id -> session.execute(INSERT_ITEM, id, createValue(id)));
+            }
+            cluster.run("stop");
+            flipBits(cluster.getNodeDirectory(5).resolve("data/rows"));
+            cluster.run("restart --node 4,5");
+            String host = cluster.getHost(4);
+            Function<String, CommandResult> recover = options -> TestCluster.runRondo(
+                    ("admin recover-range --lost-nodes 1,2,3 --host " + host + options).split(" ", -1));
+            readAllStoredRows(cluster, 5);
+            await().atMost(TestCluster.TIMEOUT)
+                    .until(() -> recover.apply("").output().contains("MAY_BE_LOST"));
+
+            CommandResult result = recover.apply(" --accept-data-loss");
+
+            assertThat(result.exitCode()).as(result.output()).isZero();
+            try (CqlSession session = cluster.connect(4)) {
+                String select = "SELECT id, value FROM game.items";
+                assertThat(session.execute(select).all()).hasSize(1);
+                importExportedRows(cluster, 5, host);
+                List<Row> rows = session.execute(select).all();
+                assertThat(rows)
+                        .hasSizeBetween(290, 299)
+                        .allMatch(row -> createValue(row.getInt(0)).equals(row.getByteBuffer(1)));
+                assertThat(result.output()).contains("node 5 has exported " + (rows.size() - 1) + " rows");
             }
         }
     }
@@ -213,6 +261,33 @@ class DamagedRowsIT {
             try (CqlSession session = cluster.connect(1)) {
                 assertThat(session.execute("SELECT k FROM ks.t").all()).hasSize(1);
             }
+        }
+    }
+
+    private static void createItemTable(CqlSession session) {
+        session.execute("CREATE KEYSPACE game WITH replication = {'class': 'NetworkTopologyStrategy'}");
+        session.execute("CREATE TABLE game.items (id int PRIMARY KEY, value blob)");
+    }
+
+    /** Makes a node without a majority find its damage in the first of two ranges. */
+    private static void readAllStoredRows(TestCluster cluster, int nodeNumber) throws IOException {
+        Ranges ranges = new Ranges(2);
+        for (byte[] key = ranges.getStartKey(0); !Arrays.equals(key, ranges.getEndKey(0)); ) {
+            key = new AdminClient(null)
+                    .sendRequest(
+                            cluster.getAdminAddress(nodeNumber),
+                            "recover-range/digests",
+                            new CopyComparison.Interval(key, ranges.getEndKey(0)),
+                            CopyComparison.Digests.class)
+                    .interval()
+                    .endKey();
+        }
+    }
+
+    private static void importExportedRows(TestCluster cluster, int nodeNumber, String host) throws IOException {
+        try (DirectoryStream<Path> files =
+                Files.newDirectoryStream(cluster.getNodeDirectory(nodeNumber).resolve("data/exported-rows"))) {
+            files.forEach(file -> TestCluster.runSuccessfully("shell", "--host", host, "-f", file.toString()));
         }
     }
 

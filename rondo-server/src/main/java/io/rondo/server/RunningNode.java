@@ -35,6 +35,7 @@ import io.rondo.protocol.ring.RangeStatus;
 import io.rondo.protocol.state.ScrubCursor;
 import io.rondo.server.admin.AdminApi;
 import io.rondo.server.admin.AdministeredNode;
+import io.rondo.server.admin.CopyComparison;
 import io.rondo.server.admin.HttpInitializer;
 import io.rondo.server.archive.ArchiveService;
 import io.rondo.server.backup.BackupService;
@@ -526,6 +527,17 @@ final class RunningNode implements MembershipListener, AdministeredNode {
     @Override
     public Optional<ArchiveService> findArchiveService() {
         return Optional.ofNullable(archive);
+    }
+
+    @Override
+    public Optional<CopyComparison> findCopyComparison() {
+        return Optional.ofNullable(membership.getState())
+                .filter(_ -> startedEngines.isDone())
+                .map(state -> new CopyComparison(
+                        startedEngines.join(),
+                        storage,
+                        state.topology().ranges(),
+                        new RowExportFiles(directory.getPath(), membership)));
     }
 
     @Override

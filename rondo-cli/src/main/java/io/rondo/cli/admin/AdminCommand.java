@@ -169,12 +169,12 @@ public final class AdminCommand {
                                     + " and empty the ranges that have no copy left.")
                     boolean arePartialCopiesAccepted)
             throws IOException {
-        LossReport report = target.options
-                .createClient()
-                .recoverRanges(
-                        target.getAddress(),
-                        new RecoverRangeRequest(
-                                lostNodes == null ? List.of() : lostNodes, isLossAccepted, arePartialCopiesAccepted));
+        LossReport report = OtherCopyExport.exportAndRecover(
+                target.options.createClient(),
+                target.getAddress(),
+                new RecoverRangeRequest(
+                        lostNodes == null ? List.of() : lostNodes, isLossAccepted, arePartialCopiesAccepted),
+                spec.commandLine().getErr());
         if (target.isJson) {
             getOutput().println(Json.format(report));
         } else if (!report.ranges().isEmpty()) {

@@ -133,9 +133,8 @@ public final class RangeRecovery {
             String reason = losses.size()
                     + (finished.lostIds.size() > 0
                             ? " ranges have no majority"
-                            : " ranges have damaged rows on their only replica")
-                    + ". Nothing was changed; --accept-data-loss rebuilds them from their survivors";
-            finished.callback.accept(new LossReport(AdminResult.refuse(reason), losses));
+                            : " ranges have damaged rows on their only replica");
+            finished.callback.accept(LossReport.createPreview(reason, losses));
             return;
         }
         List<RangeLoss> losses = new ArrayList<>();

@@ -10,6 +10,8 @@ import java.util.List;
  * @param ranges the ranges that were forced, or that would be with the operator's consent
  */
 public record LossReport(AdminResult result, List<RangeLoss> ranges) {
+    private static final String PREVIEW_SUFFIX =
+            ". Nothing was changed; --accept-data-loss rebuilds them from their survivors";
 
     /**
      * What one range may lose.
@@ -30,6 +32,15 @@ public record LossReport(AdminResult result, List<RangeLoss> ranges) {
         public boolean isPartial() {
             return completeMicros == PARTIAL || completeMicros == NO_COPY;
         }
+    }
+
+    public static LossReport createPreview(String summary, List<RangeLoss> ranges) {
+        return new LossReport(AdminResult.refuse(summary + PREVIEW_SUFFIX), ranges);
+    }
+
+    /** Whether the command was refused only for lack of {@code --accept-data-loss}. */
+    public boolean needsConsent() {
+        return result.message().endsWith(PREVIEW_SUFFIX);
     }
 
     public static LossReport refuse(String reason) {

@@ -119,6 +119,14 @@ public final class AdminApi {
             case "POST /admin/remove" -> changeNode(body, membership::remove);
             case "POST /admin/cancel" -> changeNode(body, membership::cancel);
             case "POST /admin/recover-range" -> recoverRanges(parseBody(body, RecoverRangeRequest.class));
+            case "POST /admin/recover-range/digests" ->
+                runServiceOperation(
+                        localNode.findCopyComparison(),
+                        service -> service.readDigests(parseBody(body, CopyComparison.Interval.class)));
+            case "POST /admin/recover-range/export" ->
+                runServiceOperation(
+                        localNode.findCopyComparison(),
+                        service -> service.exportDifferences(parseBody(body, CopyComparison.Digests.class)));
             case "POST /admin/step-clock" -> stepClock(parseBody(body, StepClockRequest.class));
             case "POST /admin/superuser" -> setSuperuser(parseBody(body, SuperuserRequest.class));
             case "POST /admin/reload-faults" -> reloadFaults();

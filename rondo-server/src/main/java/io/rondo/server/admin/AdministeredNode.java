@@ -29,6 +29,9 @@ public interface AdministeredNode {
     /** Empty until the engines have started. */
     Optional<ArchiveService> findArchiveService();
 
+    /** Empty until the engines have started. */
+    Optional<CopyComparison> findCopyComparison();
+
     /** Present while the node waits for proof that its disk is current. Blocks until the control loop has answered. */
     Optional<String> findDiskWaitReason();
 

@@ -5,7 +5,7 @@ import java.util.List;
 
 /** The body of {@code POST /admin/recover-range}. Each lost node is named by its ID or its peer address. */
 public record RecoverRangeRequest(List<String> lostNodes, boolean isLossAccepted, boolean arePartialCopiesAccepted) {
-    AcceptedLoss toAcceptedLoss() {
+    public AcceptedLoss toAcceptedLoss() {
         if (!isLossAccepted) {
             return AcceptedLoss.NOTHING;
         }

@@ -28,7 +28,7 @@ public final class RowExportFiles {
 
     private static final Logger LOGGER = LoggerFactory.getLogger(RowExportFiles.class);
     private static final String HEADER = """
-            -- 'recover-range' deleted these rows of range %d, because a lost write may have changed or deleted them.
+            -- 'recover-range' does not keep these rows of range %d, because a later write may have changed or deleted them.
             -- Each TTL is what remained at %s.
             """;
 
@@ -67,7 +67,8 @@ public final class RowExportFiles {
         }
     }
 
-    private void writeFile(int rangeIndex, List<Row> rows) throws IOException {
+    /** Blocks until the file is durable, and returns its number of rows. */
+    public int writeFile(int rangeIndex, List<Row> rows) throws IOException {
         byte[] encodedSchema = schemaRegister.getCached().bytes();
         Schema schema = encodedSchema.length == 0 ? Schema.EMPTY : new SchemaCodec().decode(encodedSchema);
         long nowMicros = clock.getClusterMicros();
@@ -82,5 +83,6 @@ public final class RowExportFiles {
             DurableFiles.write(file, (header + String.join("", scripts)).getBytes(UTF_8));
             LOGGER.warn("Exported {} rows that may be outdated to {}", scripts.size(), file);
         }
+        return scripts.size();
     }
 }
