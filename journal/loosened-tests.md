@@ -57,3 +57,13 @@ These are the changes from `84bc89f7` to `65c5c06f`.
 | W76's expected failure for Java uses an unprepared statement. | Read | Its former case, a `PREPARE` within 1 s, is open and has no test. |
 | `simulate --clock-steps` lost its short steps after seed 731 failed. | | **Restored.** That seed shows an open part of K6. |
 | `ResponseCheckTest` accepts three statuses as sent, and `ClusterTimeChecker` compares times without their gaps. | Read | No weaker, but neither checks the new statuses or the agreement on gaps. |
+
+## The planner, the allocation budgets and scans
+
+A second model read these changes of 0.6.0. It wrote none of them.
+
+| Change | Verdict |
+|---|---|
+| `RingPlannerTest` expects three metadata replicas, not five, if two zones have one node each. | Justified: the third zone would hold three of five, and its loss would stop the metadata range. The test also gained an upper bound. |
+| `StatementAllocationTest` allowed 7,500 and 7,200 bytes for a write and a CAS, against 2,300 and 2,800 in 0.5.0. | **Hid the cost of the receipts.** The JIT compiler explains 300 bytes at most. |
+| `docs/guarantees.md` promises scans that are linearizable for each row, where 0.5.0 said each range. | A correction. `docs/transactions.md` of 0.5.0 already said each row, the simulator checked one read for each token, and a range above one fetch has always taken several reads. |
