@@ -29,12 +29,19 @@ public final class Program {
         this.tokens = commands.size() == 1 ? commands.getFirst().getTokens().clone() : collectTokens(commands);
         Arrays.sort(tokens);
         this.spansByToken = createLists(tokens.length);
+        // The commands of a hot row repeat their spans, which need not be sorted.
+        List<Span> previousReads = List.of();
         for (Command command : commands) {
-            for (Span span : command.getReads()) {
-                spansByToken
-                        .get(Arrays.binarySearch(tokens, span.getFirstToken()))
-                        .add(span);
+            List<Span> reads = command.getReads();
+            for (int index = 0; index < reads.size(); index++) {
+                Span span = reads.get(index);
+                if (index >= previousReads.size() || !span.isEquivalentTo(previousReads.get(index))) {
+                    spansByToken
+                            .get(Arrays.binarySearch(tokens, span.getFirstToken()))
+                            .add(span);
+                }
             }
+            previousReads = reads;
         }
         spansByToken.forEach(Span::sortAndDeduplicate);
     }

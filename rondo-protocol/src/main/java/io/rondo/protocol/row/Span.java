@@ -49,6 +49,10 @@ public record Span(byte[] start, byte @Nullable [] end, boolean isReversed, int 
         spans.subList(distinctCount, spans.size()).clear();
     }
 
+    public boolean isEquivalentTo(Span other) {
+        return compareSpans(this, other) == 0;
+    }
+
     private static int compareSpans(Span first, Span second) {
         int order = Arrays.compareUnsigned(first.start(), second.start());
         return order != 0 || (first.end() == null && second.end() == null)
