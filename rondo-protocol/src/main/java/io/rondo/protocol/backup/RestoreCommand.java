@@ -21,11 +21,13 @@ public record RestoreCommand(List<Write> writes, long schemaVersion) implements 
         this(writes, SCHEMA_VERSION);
     }
 
-    /** Decodes this command, and passes on all others to {@code other}. */
+    /** Decodes the commands of a restore, and passes on all others to {@code other}. */
     public static CommandDecoder extendDecoder(CommandDecoder other) {
-        return encoded -> encoded.length == 0 || encoded[0] != TAG
-                ? other.decode(encoded)
-                : new RestoreCommand(WriteBlocks.decode(Arrays.copyOfRange(encoded, 1, encoded.length)));
+        return encoded -> switch (encoded.length == 0 ? 0 : encoded[0]) {
+            case TAG -> new RestoreCommand(WriteBlocks.decode(Arrays.copyOfRange(encoded, 1, encoded.length)));
+            case RestoreProgressCommand.TAG -> RestoreProgressCommand.decode(encoded);
+            default -> other.decode(encoded);
+        };
     }
 
     @Override

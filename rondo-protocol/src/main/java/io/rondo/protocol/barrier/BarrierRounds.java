@@ -134,7 +134,8 @@ public final class BarrierRounds {
                         || range.getWatermark().hasExceptions()
                         || range.getComplete().hasExceptions();
         // The archive can restore a time only once the watermarks of idle ranges have passed it too.
-        boolean isArchived = ring.getArchiveEpoch() != ArchiveConfig.NO_EPOCH;
+        boolean isArchived = ring.getArchiveEpoch() != ArchiveConfig.NO_EPOCH
+                && range.getWatermark().micros() < state.getCurrentMicros(range);
         if (!range.isCurrent() || !(isUndrained || hasTransactions || isArchived || schedule.needsList)) {
             schedule.dueMicros = NOT_DUE;
             return false;

@@ -104,9 +104,11 @@ public final class MembershipRing implements ControlPlane {
 
     @Override
     public void setArchive(Cluster cluster, ArchiveConfig.@Nullable Options options) {
-        BooleanSupplier isKnown = () -> getRunningNodes().stream()
-                .filter(node -> getState().findNode(node.getProcess().getNodeId()) != null)
-                .allMatch(node -> (requireNonNull(node.getState()).topology().archive() == null) == (options == null));
+        BooleanSupplier isKnown = () -> (getTopology().archive() == null) == (options == null)
+                && getRunningNodes().stream()
+                        .filter(node -> getState().findNode(node.getProcess().getNodeId()) != null)
+                        .allMatch(node ->
+                                (requireNonNull(node.getState()).topology().archive() == null) == (options == null));
         for (int attempt = 0;
                 !environment
                         .queue()
