@@ -69,3 +69,21 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "A journal sync on {{ $labels.instance }} takes over 20 ms."
+      - alert: RondoArchiveLag
+        expr: max by (job) (rondo_archive_lag_seconds) > 120
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "The archive cannot restore the last {{ $value | humanizeDuration }}. Run 'rondo admin archive status'."
+      - alert: RondoArchiveGap
+        expr: max by (job) (rondo_archive_gaps + rondo_archive_unreadable_objects) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The archive has a gap or an unreadable object. Run 'rondo admin archive status'."
+      - alert: RondoArchiveFailing
+        expr: rondo_archive_failing_tasks > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot write the archive. Run 'rondo admin archive status'."
