@@ -48,7 +48,7 @@ selector : expression (AS identifier)? ;
 orderings : ordering (',' ordering)* ;
 ordering : identifier (ASC | DESC | ANN OF atom)? ;
 
-modification : insert | update | delete ;
+modification : (insert | update | delete) (RETURNING ('*' | selectors))? ;
 insert
     : INSERT INTO name ('(' identifiers ')' VALUES '(' expressions ')' | JSON atom (DEFAULT (NULL | UNSET))?)
       (IF NOT EXISTS)? using?
@@ -200,7 +200,7 @@ identifier
     | AGGREGATE | AGGREGATES | ALL | ANN | AS | BETWEEN | CAST | CHECK | CLUSTER | CLUSTERING | COMMIT | COMPACT | CONTAINS
     | COUNTER | CUSTOM | DEFAULT | DISTINCT | ELSE | END | EXISTS | FILTERING | FUNCTION | FUNCTIONS | GROUP | INTERNALS
     | JSON | KEY | KEYSPACES | LET | LIKE | LIST | NOSUPERUSER | ONLY | PARTITION | PASSWORD | PER | PERMISSION
-    | PERMISSIONS | REPLACE | REQUEST_ID | ROLE | ROLES | STATIC | STORAGE | SUPERUSER | TABLES | THEN | TIMESTAMP
+    | PERMISSIONS | REPLACE | REQUEST_ID | RETURNING | ROLE | ROLES | STATIC | STORAGE | SUPERUSER | TABLES | THEN | TIMESTAMP
     | TRANSACTION | TRIGGER | TTL | TYPE | TYPES | UNSET | USER | USERS | VALUES
     ;
 
@@ -287,6 +287,7 @@ PRIMARY : 'primary' ;
 RENAME : 'rename' ;
 REPLACE : 'replace' ;
 REQUEST_ID : 'request_id' ;
+RETURNING : 'returning' ;
 REVOKE : 'revoke' ;
 ROLE : 'role' ;
 ROLES : 'roles' ;

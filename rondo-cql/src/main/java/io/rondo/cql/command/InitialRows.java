@@ -1,5 +1,7 @@
 package io.rondo.cql.command;
 
+import io.rondo.protocol.row.Write;
+
 import static java.util.Objects.requireNonNull;
 
 import io.rondo.cql.priority.Costs;
@@ -91,7 +93,18 @@ final class InitialRows {
         encodedRows.set(rowIndex, encoded);
     }
 
-    /** Those of the program, with the keys that have been located. */
+    /** Shows the rows after {@code writes}, which delete no interval, in place of the initial ones. */
+ void advanceTo(List<Write> writes) {
+   Map<byte[], Write> writesByKey = new TreeMap<>(Keys.ORDER);
+   writes.forEach(write -> writesByKey.put(write.key(), write));
+   for (int index = 0; index < targets.size(); index++) {
+     Write write = writesByKey.get(targets.get(index).key());
+     if (write != null) { encodedRows.set(index, write instanceof Write.Put put ? put.value() : null); rows.set(index, null); }
+   }
+   rowsByTarget.clear();
+ }
+
+ /** Those of the program, with the keys that have been located. */
     List<RowTarget> getTargets() {
         return targets;
     }

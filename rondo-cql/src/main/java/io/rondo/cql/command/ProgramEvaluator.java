@@ -1,5 +1,9 @@
 package io.rondo.cql.command;
 
+import io.rondo.cql.row.Cell;
+import io.rondo.cql.row.RowView;
+import io.rondo.protocol.row.Row;
+
 import static io.rondo.cql.CqlException.invalid;
 import static java.util.Objects.requireNonNull;
 
@@ -29,6 +33,7 @@ final class ProgramEvaluator {
     private final RowSchedule schedule = new RowSchedule();
     private final StagedWrites staged = new StagedWrites(initialRows);
     private final RowEncoder encoder = new RowEncoder();
+private final RowView writtenRow = new RowView();
 
     /** Set only by an evaluation that succeeds. */
     private List<Write> writes = List.of();
@@ -97,13 +102,9 @@ final class ProgramEvaluator {
         staged.checkOperations(checkedActionCount);
         failedCheck = staged.getFailedCheck() == null ? failedCheck : staged.getFailedCheck();
         if (failedCheck != null) {
-            return encodeRows(program, Status.NOT_APPLIED, failedCheck.statementIndex(), workspace, timestampMicros);
+            return encodeFailure(program, failedCheck, workspace);
         }
-        byte[] result = program.alwaysReturnsRows()
-                ? encodeRows(program, Status.APPLIED, 0, workspace, timestampMicros)
-                : CommandResult.encodeStatus(Status.APPLIED);
-        writes = staged.getWrites();
-        return result;
+        return finishBranch(program, Status.APPLIED, 0, workspace);
     }
 
     private byte[] evaluateLogic(WriteProgram program, ProgramLogic logic, Workspace workspace, long timestampMicros) {
@@ -114,7 +115,7 @@ final class ProgramEvaluator {
         returnedValues = resolver.evaluateReturnedValues();
         Check failedCheck = resolver.findFailedCheck();
         if (failedCheck != null) {
-            return encodeRows(program, Status.NOT_APPLIED, failedCheck.statementIndex(), workspace, timestampMicros);
+            return encodeFailure(program, failedCheck, workspace);
         }
         int branchIndex = resolver.scheduleBranch();
         if (!workspace.lacksRows()) {
@@ -122,14 +123,48 @@ final class ProgramEvaluator {
         }
         staged.runSchedule(schedule, timestampMicros);
         Status status = logic.isApplied(branchIndex) ? Status.APPLIED : Status.NOT_APPLIED;
-        byte[] result = branchIndex > 0 || program.alwaysReturnsRows()
-                ? encodeRows(program, status, branchIndex, workspace, timestampMicros)
+        return finishBranch(program, status, branchIndex, workspace);
+ }
+
+ /** Every write of a program passes through here. */
+ private byte[] finishBranch(WriteProgram program, Status status, int branchIndex, Workspace workspace) {
+ ProgramEpilogue epilogue = program.epilogue();
+ if (epilogue != null) {
+   for (int index = 0; index < epilogue.constraints().size(); index++) { epilogue.constraints().get(index).checkWrites(staged.getWrites(), writtenRow, initialRows.getTimestampMicros(), initialRows.getClockGaps(), initialRows.getSteps()); }
+   if (epilogue.returnedRows() != null) { returnedValues = epilogue.returnedRows().evaluateValues(initialRows, staged.getWrites()); }
+ }
+ byte[] result = branchIndex > 0 || program.alwaysReturnsRows() ? encodeRows(program, status, branchIndex, workspace, initialRows.getTimestampMicros())
                 : CommandResult.encodeStatus(status);
         writes = staged.getWrites();
         return result;
     }
 
-    /** Returns the first check that fails on the initial rows, and schedules those before it that read mutated rows. */
+    private byte[] encodeFailure(WriteProgram program, Check failedCheck, Workspace workspace) {
+ ProgramEpilogue epilogue = program.epilogue();
+ if (epilogue != null && epilogue.returnedRows() != null) {
+   returnedValues = epilogue.returnedRows().evaluateValues(initialRows, List.of());
+ } else if (epilogue != null && !epilogue.firstRows().isEmpty()) {
+   returnedValues = readFirstRows(epilogue.firstRows(), program.returnedColumnIds(), workspace);
+ }
+ return encodeRows(program, Status.NOT_APPLIED, failedCheck.statementIndex(), workspace, initialRows.getTimestampMicros());
+ }
+
+ /** The key and the projection of each row that exists. */
+ private List<byte @Nullable []> readFirstRows(List<ProgramEpilogue.FirstRow> firstRows, int[] columnIds, Workspace workspace) {
+ RowFinder finder = new RowFinder(initialRows, workspace);
+ List<byte @Nullable []> entries = new ArrayList<>();
+ for (ProgramEpilogue.FirstRow first : firstRows) {
+   Row row = finder.findFirstRow(first);
+   if (row != null) {
+     StoredRow cells = StoredRow.decode(row.value(), initialRows.getTimestampMicros(), initialRows.getClockGaps());
+     entries.add(row.key());
+     entries.add(projectRow(cells, first.needsMarker() ? new int[] {Cell.EXACT_CLUSTERING} : columnIds));
+   }
+ }
+ return entries;
+ }
+
+ /** Returns the first check that fails on the initial rows, and schedules those before it that read mutated rows. */
     private @Nullable Check scheduleChecks(WriteProgram program) {
         for (int index = 0; index < program.checks().size(); index++) {
             Check check = program.checks().get(index);

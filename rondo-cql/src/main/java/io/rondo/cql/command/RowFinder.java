@@ -1,5 +1,8 @@
 package io.rondo.cql.command;
 
+import io.rondo.cql.CqlException;
+import io.rondo.cql.row.Cell;
+
 import io.rondo.cql.row.Limits;
 import io.rondo.cql.row.StoredRow;
 import io.rondo.protocol.api.Workspace;
@@ -16,6 +19,9 @@ final class RowFinder {
     private static final int MAX_PAGE_BYTES = 1 << 20;
     private static final int STEPS_PER_ROW = 16;
 
+/** A partition that only UPDATE writes has no marker, and each failed condition would read all of it. */
+private static final int MAX_MARKER_SEARCH_BYTES = 16 << 10;
+
     private final InitialRows rows;
     private final Workspace workspace;
     private long readBytes;
@@ -31,7 +37,7 @@ final class RowFinder {
         Span span = values == null ? null : locator.findSpan(target.key(), values);
         Row row = null;
         if (span != null && locator.isSlice()) {
-            row = findFirstLiveRow(span, locator.kind() == RowLocator.Kind.REVERSED_SLICE, target);
+            row = findFirstLiveRow(span, locator.kind() == RowLocator.Kind.REVERSED_SLICE, target, false);
         } else if (span != null) {
             List<Row> found = readPage(span).rows();
             row = found.isEmpty() ? null : found.getFirst();
@@ -43,8 +49,18 @@ final class RowFinder {
         }
     }
 
-    /** Expired rows stay stored until they are swept, so pages grow while they hold nothing else. */
-    private @Nullable Row findFirstLiveRow(Span slice, boolean isReversed, RowTarget target) {
+    /** Null if there is none within the limit on reads, because the row only describes a failure. */
+ @Nullable Row findFirstRow(ProgramEpilogue.FirstRow first) {
+   try {
+     return findFirstLiveRow(first.getSpan(rows.getTargets()), false, rows.getTarget(first.staticRowIndex()), first.needsMarker());
+   } catch (CqlException e) {
+     if (!Limits.isLimitError(e)) { throw e; }
+     return null;
+   }
+ }
+
+ /** Expired rows stay stored until they are swept, so pages grow while they hold nothing else. */
+    private @Nullable Row findFirstLiveRow(Span slice, boolean isReversed, RowTarget target, boolean needsMarker) {
         byte[] start = slice.start();
         byte[] end = slice.end();
         StoredRow cells = new StoredRow(0);
@@ -53,11 +69,11 @@ final class RowFinder {
             for (Row row : page.rows()) {
                 cells.load(row.value(), rows.getTimestampMicros(), rows.getClockGaps(), target.droppedColumnIds());
                 rows.getSteps().addSteps((long) STEPS_PER_ROW + cells.getStoredCellCount());
-                if (cells.isLive()) {
+                if (needsMarker ? cells.findCell(Cell.ROW_MARKER) != null : cells.isLive()) {
                     return row;
                 }
             }
-            if (!page.isTruncated()) {
+            if (!page.isTruncated() || (needsMarker && readBytes > MAX_MARKER_SEARCH_BYTES)) {
                 return null;
             } else if (isReversed) {
                 end = page.rows().getLast().key();

@@ -49,7 +49,8 @@ public final class WriteCommand implements Command {
                 reads.add(span);
             }
         }
-        Span.sortAndDeduplicate(reads);
+        if (program.epilogue() != null) { program.epilogue().firstRows().forEach(row -> reads.add(row.getSpan(program.rows()))); }
+Span.sortAndDeduplicate(reads);
         if (guard != null) {
             guard.addReads(tokens, reads);
         }
@@ -127,7 +128,8 @@ public final class WriteCommand implements Command {
 
     @Override
     public boolean readsOnDemand() {
-        return program.logic() != null && program.selection().spans().stream().noneMatch(Span::hasLimit);
+        ProgramEpilogue epilogue = program.epilogue();
+return (program.logic() != null || (epilogue != null && !epilogue.firstRows().isEmpty())) && program.selection().spans().stream().noneMatch(Span::hasLimit);
     }
 
     @Override

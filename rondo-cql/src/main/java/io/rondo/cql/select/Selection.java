@@ -57,15 +57,7 @@ record Selection(List<ColumnSpec> columns, List<Term> terms, List<Aggregate> agg
         rows.finishRow();
     }
 
-    static List<DataStatement.Selector> getSelectors(DataStatement.Select select, Table table) {
-        if (!select.selectors().isEmpty()) {
-            return select.selectors();
-        }
-        return table.columns().stream()
-                .map(column ->
-                        new DataStatement.Selector(new Expression.Identifier(column.name()), null, column.name()))
-                .toList();
-    }
+    static List<DataStatement.Selector> getSelectors(DataStatement.Select select, Table table) { return SelectorNames.expandWildcard(select.selectors(), table); }
 
     /** As in Cassandra, a cast to its own type keeps the name of a column, unless that is in descending order. */
     private static String getDefaultName(Expression expression, Term term, Table table) {

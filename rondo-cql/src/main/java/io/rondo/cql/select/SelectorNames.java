@@ -1,5 +1,8 @@
 package io.rondo.cql.select;
 
+import io.rondo.cql.schema.Table;
+import io.rondo.cql.syntax.DataStatement;
+
 import io.rondo.cql.syntax.Expression;
 import io.rondo.cql.syntax.TypeName;
 import java.util.List;
@@ -69,4 +72,16 @@ public final class SelectorNames {
     private static String join(List<Expression> expressions, String prefix, String suffix) {
         return expressions.stream().map(SelectorNames::getName).collect(Collectors.joining(", ", prefix, suffix));
     }
+
+/** The columns of {@code table} if {@code selectors} is empty. */
+public     static List<DataStatement.Selector> expandWildcard(List<DataStatement.Selector> selectors, Table table) {
+        if (!selectors.isEmpty()) {
+            return selectors;
+        }
+        return table.columns().stream()
+                .map(column ->
+                        new DataStatement.Selector(new Expression.Identifier(column.name()), null, column.name()))
+                .toList();
+    }
+
 }

@@ -100,12 +100,13 @@ final class StatementBuilder {
     }
 
     private static List<Modification> buildModifications(List<CqlParser.ModificationContext> contexts) {
-        return contexts.stream().map(StatementBuilder::buildModification).toList();
+        if (contexts.stream().anyMatch(context -> context.RETURNING() != null)) { throw CqlException.unsupported("RETURNING in a batch or transaction; use the SELECT of a transaction"); }
+return contexts.stream().map(StatementBuilder::buildModification).toList();
     }
 
     private static Modification buildModification(CqlParser.ModificationContext context) {
-        if (context.insert() != null) {
-            return buildInsert(context.insert());
+        List<DataStatement.Selector> returning = context.RETURNING() == null ? null : buildSelectors(context.selectors());
+if (context.insert() != null) { return buildInsert(context.insert(), returning);
         }
         CqlParser.UpdateContext update = context.update();
         if (update != null) {
@@ -116,7 +117,7 @@ final class StatementBuilder {
                             .toList(),
                     buildRelations(update.relations()),
                     buildUsing(update.using()),
-                    buildCondition(update.condition()));
+                    buildCondition(update.condition()), returning);
         }
         CqlParser.DeleteContext delete = context.delete();
         return new DataStatement.Delete(
@@ -124,10 +125,10 @@ final class StatementBuilder {
                 buildAll(delete.expressions()),
                 buildRelations(delete.relations()),
                 buildUsing(delete.using()),
-                buildCondition(delete.condition()));
+                buildCondition(delete.condition()), returning);
     }
 
-    private static Modification buildInsert(CqlParser.InsertContext context) {
+    private static Modification buildInsert(CqlParser.InsertContext context, @Nullable List<DataStatement.Selector> returning) {
         QualifiedName table = readName(context.name());
         Using using = buildUsing(context.using());
         Condition condition =
@@ -137,10 +138,8 @@ final class StatementBuilder {
                         table,
                         readIdentifiers(context.identifiers()),
                         buildAll(context.expressions()),
-                        using,
-                        condition)
-                : new DataStatement.InsertJson(
-                        table, ExpressionBuilder.build(context.atom()), context.UNSET() != null, using, condition);
+                        using, condition, returning) : new DataStatement.InsertJson(
+                        table, ExpressionBuilder.build(context.atom()), context.UNSET() != null, using, condition, returning);
     }
 
     private static DataStatement.Assignment buildAssignment(CqlParser.AssignmentContext context) {

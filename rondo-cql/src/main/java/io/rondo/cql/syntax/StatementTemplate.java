@@ -88,7 +88,7 @@ public record StatementTemplate(String text, List<Expression.Literal> literals) 
     private static boolean endsOperand(Token next) {
         return switch (next.getType()) {
             case CqlLexer.CLOSE, CqlLexer.COMMA, CqlLexer.SEMICOLON -> true;
-            case CqlLexer.AND, CqlLexer.WHERE, CqlLexer.IF, CqlLexer.SET -> true;
+            case CqlLexer.AND, CqlLexer.WHERE, CqlLexer.IF, CqlLexer.SET, CqlLexer.RETURNING -> true;
             case CqlLexer.GROUP, CqlLexer.ORDER, CqlLexer.PER, CqlLexer.LIMIT, CqlLexer.ALLOW -> true;
             default -> false;
         };

@@ -81,7 +81,7 @@ public final class SystemTables {
                 columns,
                 values,
                 DataStatement.Using.NONE,
-                DataStatement.Condition.NONE);
+                DataStatement.Condition.NONE, null);
     }
 
     private static Expression toExpression(Object value) {

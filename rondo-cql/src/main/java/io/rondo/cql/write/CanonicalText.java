@@ -83,9 +83,11 @@ final class CanonicalText {
             case NOT_EXISTS -> "NOT_EXISTS";
             case COLUMNS -> "COLUMNS";
         };
-        return label + "[table=" + formatName(statement.table())
+        List<DataStatement.Selector> returning = statement.returning();
+return label + "[table=" + formatName(statement.table())
                 + ", " + fields
-                + ", using=" + formatUsing(statement.using())
+                + (returning == null ? "" : ", returning=" + formatList(returning, this::formatSelector))
++ ", using=" + formatUsing(statement.using())
                 + ", condition=Condition[kind=" + conditionKind
                 + ", relations=" + formatRelations(statement.condition().relations()) + "]]";
     }

@@ -1,5 +1,11 @@
 package io.rondo.cql.write;
 
+import io.rondo.cql.command.ProgramEpilogue;
+import io.rondo.cql.command.ReturnedRows;
+import io.rondo.cql.command.RowConstraints;
+import java.util.LinkedHashSet;
+import java.util.Set;
+
 import static java.util.Objects.requireNonNull;
 
 import io.rondo.cql.CqlException;
@@ -47,6 +53,10 @@ final class ProgramBuilder implements Bindings.ErrorCollector {
     private final LongArrayList tokens = new LongArrayList();
     private final List<RowTarget> rows = new ArrayList<>();
     private final List<Check> checks = new ArrayList<>();
+ private final Set<RowConstraints> constraints = new LinkedHashSet<>();
+ private final List<ReturnedRows.ReturnedRow> returnedRows = new ArrayList<>();
+ private final List<ProgramEpilogue.FirstRow> firstRows = new ArrayList<>();
+ private boolean returnsInitialRows;
     private final List<Mutation> mutations = new ArrayList<>();
     private final List<ProgramLogic.Branch> branches = new ArrayList<>();
     private final List<Operand> returnedValues = new ArrayList<>();
@@ -117,7 +127,21 @@ final class ProgramBuilder implements Bindings.ErrorCollector {
         return rows.get(rowIndex).key();
     }
 
-    int getMutationCount() {
+    List<RowTarget> getRows() { return rows; }
+
+ void addConstraints(RowConstraints tableConstraints) { if (constraints.add(tableConstraints)) { addPart(tableConstraints.getEncodedLength()); } }
+
+ Operand countOperand(Operand operand) { addOperand(operand, 0); return operand; }
+
+ /** @param isInitial whether the values are those before the mutations */
+ void addReturnedRow(ReturnedRows.ReturnedRow row, boolean isInitial) {
+   returnedRows.add(row);
+   returnsInitialRows = isInitial;
+ }
+
+ void addFirstRow(ProgramEpilogue.FirstRow firstRow) { firstRows.add(firstRow); }
+
+ int getMutationCount() {
         return mutations.size();
     }
 
@@ -226,8 +250,7 @@ final class ProgramBuilder implements Bindings.ErrorCollector {
                 alwaysReturnsRows,
                 selection.isEmpty() ? ReadCommand.EMPTY : new ReadCommand(drain(selection)),
                 firstError,
-                null,
-                logic);
+                null, logic, drainEpilogue());
         letRowCount = 0;
         locatedRowCount = 0;
         needsLogic = false;
@@ -251,7 +274,14 @@ final class ProgramBuilder implements Bindings.ErrorCollector {
         return new ProgramLogic(letRowCount, drain(branches), drain(returnedValues));
     }
 
-    private static <T> List<T> drain(List<T> elements) {
+    private @Nullable ProgramEpilogue drainEpilogue() {
+ if (constraints.isEmpty() && returnedRows.isEmpty() && firstRows.isEmpty()) { return null; }
+ ProgramEpilogue epilogue = new ProgramEpilogue(List.copyOf(constraints), returnedRows.isEmpty() ? null : new ReturnedRows(drain(returnedRows), returnsInitialRows), drain(firstRows));
+ constraints.clear();
+ return epilogue;
+ }
+
+ private static <T> List<T> drain(List<T> elements) {
         List<T> copy = elements.size() == 1 ? List.of(elements.getFirst()) : List.copyOf(elements);
         elements.clear();
         return copy;

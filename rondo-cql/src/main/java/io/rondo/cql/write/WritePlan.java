@@ -1,5 +1,8 @@
 package io.rondo.cql.write;
 
+import io.rondo.cql.CqlException;
+import io.rondo.cql.command.Operation.Kind;
+
 import static io.rondo.cql.CqlException.invalid;
 
 import io.rondo.cql.Features;
@@ -40,14 +43,15 @@ public final class WritePlan extends CommandPlan {
 
     private final Supplier<PlanSource> source;
     private final @Nullable ConditionalResults conditionalResults;
+private final @Nullable ReturningClause returning;
 
     private WritePlan(
             List<Entry> entries,
             List<ColumnSpec> variables,
             List<Submitter.OffsetTerm> requestIds,
             DataStatement.Batch.@Nullable Kind batchKind,
-            Supplier<PlanSource> source) {
-        this.source = source;
+            @Nullable ReturningClause returning, Supplier<PlanSource> source) { this.returning = returning;
+this.source = source;
         this.entries = entries;
         this.variables = variables;
         this.requestIds = requestIds;
@@ -59,7 +63,7 @@ public final class WritePlan extends CommandPlan {
                 List.of(),
                 requestIds,
                 new RequestHasher(entries.stream().map(Entry::hash).toList(), variables));
-        conditionalResults = statements.stream().anyMatch(WriteStatement::isConditional)
+        conditionalResults = returning == null && statements.stream().anyMatch(WriteStatement::isConditional)
                 ? new ConditionalResults(statements, batchKind != null)
                 : null;
     }
@@ -81,12 +85,13 @@ public final class WritePlan extends CommandPlan {
         List<ColumnSpec> variables = new ArrayList<>();
         List<Submitter.OffsetTerm> requestIds = new ArrayList<>();
         for (WritePlan plan : plans) {
-            int offset = variables.size();
+            if (plan.returning != null) { throw CqlException.unsupported("RETURNING in a batch; use the SELECT of a transaction"); }
+int offset = variables.size();
             plan.entries.forEach(entry -> entries.add(new Entry(entry.statement(), offset, entry.hash())));
             plan.requestIds.forEach(id -> requestIds.add(new Submitter.OffsetTerm(id.term(), offset)));
             variables.addAll(plan.variables);
         }
-        return new WritePlan(entries, variables, requestIds, kind, () -> combineSources(kind, plans));
+        return new WritePlan(entries, variables, requestIds, kind, null, () -> combineSources(kind, plans));
     }
 
     private static PlanSource combineSources(DataStatement.Batch.Kind kind, List<WritePlan> plans) {
@@ -127,8 +132,7 @@ public final class WritePlan extends CommandPlan {
     }
 
     @Override
-    public List<ColumnSpec> getResultColumns() {
-        return List.of();
+    public List<ColumnSpec> getResultColumns() { return returning == null ? List.of() : returning.getColumns();
     }
 
     @Override
@@ -143,7 +147,7 @@ public final class WritePlan extends CommandPlan {
 
     @Override
     boolean returnsRows() {
-        return conditionalResults != null && conditionalResults.returnsRows();
+        return returning != null || (conditionalResults != null && conditionalResults.returnsRows());
     }
 
     @Override
@@ -169,16 +173,16 @@ public final class WritePlan extends CommandPlan {
                     .bind(
                             new Bindings(execution, entry.markerOffset(), builder, volatileValues),
                             builder,
-                            index,
-                            returnsRows());
-        }
+                            index, results != null && results.returnsRows()); }
+ if (returning != null) { returning.bind(new Bindings(execution, 0, builder, volatileValues), builder); } else if (results != null && results.showsFirstRows() && execution.getCluster().getFeatureLevel().supportsRelease07()) { results.addFirstRows(builder); }
         long[] tokens = builder.getTokens();
-        WriteProgram program = builder.build(results == null ? NO_COLUMNS : results.getColumnIds(), false);
+        WriteProgram program = builder.build(results == null ? NO_COLUMNS : results.getColumnIds(), returning != null);
         return new BoundWrite(tokens, program, result -> formatResult(result, program.rows()));
     }
 
     private Result formatResult(CommandResult result, List<RowTarget> targets) {
-        return conditionalResults == null ? Result.EMPTY : conditionalResults.format(result, targets);
+        if (returning != null) { return returning.formatResult(result); }
+return conditionalResults == null ? Result.EMPTY : conditionalResults.format(result, targets);
     }
 
     private static WritePlan plan(
@@ -188,7 +192,8 @@ public final class WritePlan extends CommandPlan {
             StatementScope scope) {
         List<Entry> entries = new ArrayList<>();
         List<Submitter.OffsetTerm> requestIds = new ArrayList<>();
-        for (DataStatement.Modification syntax : statements) {
+        ReturningClause returning = null;
+for (DataStatement.Modification syntax : statements) {
             LowPriorityThread.pauseIfDue();
             TermCompiler compiler = scope.createCompiler(syntax.table());
             WriteStatement statement = WriteStatementCompiler.compile(compiler, Lets.NONE, syntax);
@@ -197,14 +202,14 @@ public final class WritePlan extends CommandPlan {
                             statement.requestId())
                     .filter(Objects::nonNull)
                     .forEach(term -> requestIds.add(new Submitter.OffsetTerm(term, 0)));
-            entries.add(new Entry(
-                    statement, 0, new StatementHash(List.of(statement.layout().table()), syntax)));
+            if (syntax.returning() != null) { returning = new ReturningClause(compiler, statement, syntax.returning()); }
+entries.add(new Entry( statement, 0, new StatementHash(List.of(statement.layout().table()), syntax)));
         }
         PlanSource source = PlanSource.capture(
                 scope,
                 new DataStatement.Batch(DataStatement.Batch.Kind.LOGGED, using, statements),
                 otherScope -> plan(statements, using, batchKind, otherScope));
-        return new WritePlan(entries, scope.getVariables(), requestIds, batchKind, () -> source);
+        return new WritePlan(entries, scope.getVariables(), requestIds, batchKind, returning, () -> source);
     }
 
     /** Returns {@link #mixesCounters}. */

@@ -1,5 +1,7 @@
 package io.rondo.cql.write;
 
+import io.rondo.cql.command.RowConstraints;
+
 import io.rondo.cql.command.Check;
 import io.rondo.cql.command.ColumnReference;
 import io.rondo.cql.command.Operation;
@@ -29,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  * A validated INSERT, UPDATE or DELETE.
  *
  * @param isStaticOnly whether the statement names no row but the static one
+ * @param constraints those of the table that this statement could violate
  * @param jsonParser for INSERT JSON, computes the values of the columns
  * @param computed null unless the statement reads its own row, or computes its clustering key or its TTL
  */
@@ -41,7 +44,7 @@ record WriteStatement(
         Condition.Kind conditionKind,
         List<ColumnCondition> conditions,
         boolean isStaticOnly,
-        boolean hasArithmetic,
+        boolean hasArithmetic, boolean hasReturning, @Nullable RowConstraints constraints,
         @Nullable Term ttl,
         @Nullable Term requestId,
         @Nullable Function<Bindings, List<byte @Nullable []>> jsonParser,
@@ -77,8 +80,8 @@ record WriteStatement(
     /** Adds this statement to {@code program}. With {@code returnsRows}, a failed condition reports what it read. */
     void bind(Bindings bindings, ProgramBuilder program, int statementIndex, boolean returnsRows) {
         bindJson(bindings);
-        if (computed != null) {
-            computed.bind(this, bindings, program, statementIndex, returnsRows);
+        if (constraints != null) { program.addConstraints(constraints); }
+if (computed != null) { computed.bind(this, bindings, program, statementIndex, returnsRows);
             return;
         }
         int earlierMutationCount = program.getMutationCount();
@@ -135,7 +138,7 @@ record WriteStatement(
         List<Operation> operations = operationsOfRow.apply(span.start());
         boolean testsRow = conditionKind == Condition.Kind.COLUMNS ? hasCondition(false) : isConditional();
         boolean updatesRow = kind != Kind.DELETE_ROWS && !operations.isEmpty();
-        int rowIndex = updatesRow || testsRow ? program.addRow(layout, span.start(), returnsRows && testsRow) : NO_ROW;
+        int rowIndex = updatesRow || testsRow || hasReturning ? program.addRow(layout, span.start(), returnsRows && testsRow) : NO_ROW;
         if (updatesRow) {
             program.addUpdate(rowIndex, ttlSeconds, operations);
         } else if (kind == Kind.DELETE_ROWS) {

@@ -1,5 +1,10 @@
 package io.rondo.cql.write;
 
+import io.rondo.cql.command.RowConstraints;
+import io.rondo.cql.schema.Table;
+import io.rondo.cql.syntax.CheckRule;
+import java.util.stream.Stream;
+
 import static io.rondo.cql.CqlException.invalid;
 
 import io.rondo.cql.CqlException;
@@ -96,7 +101,7 @@ final class WriteStatementCompiler {
                 statement.condition().kind(),
                 conditions,
                 isStaticOnly,
-                updates.stream().anyMatch(ColumnUpdate::isArithmetic),
+                updates.stream().anyMatch(ColumnUpdate::isArithmetic), statement.returning() != null, kind == WriteStatement.Kind.DELETE_ROWS ? null : selectConstraints(),
                 ttl,
                 compileRequestId(compiler, statement.using()),
                 jsonParser,
@@ -142,7 +147,19 @@ final class WriteStatementCompiler {
         return computed;
     }
 
-    private WhereClause compileInsert(DataStatement.Insert insert) {
+    /** A new row can violate the constraints on its key and NOT NULL, whichever columns the statement names. */
+ private @Nullable RowConstraints selectConstraints() {
+   Table table = layout.table();
+   if (table.constraints().isEmpty()) { return null; }
+   Set<Integer> columnIds = Stream.concat(updates.stream().map(update -> update.target().column()), table.columns().stream().filter(column -> jsonColumns != null || column.isPrimaryKey())).map(Column::id).collect(Collectors.toSet());
+   // The error of a decrement tells whether the counter was below it.
+   if (layout.hasCounters() && updates.stream().anyMatch(update -> !table.getConstraints(update.target().column()).isEmpty())) { compiler.getSchema().addRevealedTable(table); }
+   RowConstraints constraints = RowConstraints.create(table, table.constraints().stream().filter(constraint -> columnIds.contains(constraint.columnId()) || constraint.rules().contains(CheckRule.NOT_NULL)).toList());
+   compiler.getSchema().addDerivedBytes(constraints == null ? 0 : constraints.getEncodedLength());
+   return constraints;
+ }
+
+ private WhereClause compileInsert(DataStatement.Insert insert) {
         if (insert.columns().size() != insert.values().size()) {
             throw invalid("Unmatched column names/values");
         }

@@ -80,8 +80,7 @@ final class ProgramGenerator {
                 random.nextInt(5) == 0,
                 new ReadCommand(spans),
                 null,
-                null,
-                null);
+                null, null, null);
     }
 
     private Mutation generateMutation() {

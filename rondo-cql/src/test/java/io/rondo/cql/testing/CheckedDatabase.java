@@ -325,7 +325,15 @@ public final class CheckedDatabase implements Database, Clock {
         }
 
         @Override
-        public long getLossMicros(long token) {
+        public Page scanOnDemand(Span span) {
+ assertThat(command.getReads()).as("a declared read contains the span").anyMatch(read -> Keys.ORDER.compare(read.start(), span.start()) <= 0 && Keys.ORDER.compare(getEnd(span), getEnd(read)) <= 0);
+ return span.readFrom(rows);
+ }
+
+ private static byte[] getEnd(Span span) { return span.end() == null ? Keys.getSuccessor(span.start()) : span.end(); }
+
+ @Override
+ public long getLossMicros(long token) {
             return lossMicros;
         }
 
