@@ -1,7 +1,5 @@
 package io.rondo.cli;
 
-import java.nio.charset.StandardCharsets;
-
 import com.datastax.oss.protocol.internal.Message;
 import com.datastax.oss.protocol.internal.ProtocolConstants;
 import com.datastax.oss.protocol.internal.request.Batch;
@@ -14,6 +12,7 @@ import io.rondo.cql.type.ListType;
 import io.rondo.cql.type.NativeType;
 import io.rondo.cql.type.Values;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -50,8 +49,9 @@ final class LimitStatements {
         addSelectorShapes();
         addValueShapes();
         addReadShapes();
-addConstraintShapes();
-addReturningShapes(); }
+        addConstraintShapes();
+        addReturningShapes();
+    }
 
     Set<String> getShapeNames() {
         return shapes.keySet();
@@ -72,8 +72,9 @@ addReturningShapes(); }
                         "TABLE IF NOT EXISTS keyed (j blob, k int, a blob, b int, c decimal, v blob, PRIMARY KEY ((j, k), a, b, c))",
                         "TABLE IF NOT EXISTS deep (k int, " + join("c%d blob", 1023) + ", PRIMARY KEY (k, "
                                 + join("c%d", 1023) + "))",
-                        "TABLE IF NOT EXISTS checked (k int, c int CHECK c >= 0, r text CHECK REGEXP() = '(a?){0,300}a*', j text CHECK JSON(), " + join("z%d int CHECK NOT NULL", 1000) + ", PRIMARY KEY (k, c))",
-"TABLE IF NOT EXISTS items (k int, c int, s blob STATIC, v blob, l list<int>, PRIMARY KEY (k, c))")
+                        "TABLE IF NOT EXISTS checked (k int, c int CHECK c >= 0, r text CHECK REGEXP() = '(a?){0,300}a*', j text CHECK JSON(), "
+                                + join("z%d int CHECK NOT NULL", 1000) + ", PRIMARY KEY (k, c))",
+                        "TABLE IF NOT EXISTS items (k int, c int, s blob STATIC, v blob, l list<int>, PRIMARY KEY (k, c))")
                 .map(definition -> createQuery("CREATE " + definition));
         Stream<Message> rows = Stream.of(
                 createQuery(
@@ -306,22 +307,53 @@ addReturningShapes(); }
     }
 
     private void addConstraintShapes() {
- shapes.put("many patterns", () -> createQuery("CREATE TABLE patterns (k int PRIMARY KEY, " + join("c%d text CHECK REGEXP() = '(a?){0,300}'", chooseSize(1023)) + ")"));
- shapes.put("repeated pattern", () -> createQuery("ALTER TABLE large ALTER t CHECK REGEXP() = '(" + "a".repeat(chooseSize(1000)) + "){1000}'"));
- shapes.put("nested pattern", () -> createQuery("ALTER TABLE large ALTER t CHECK REGEXP() = '" + nest("(", "a", "){9}", chooseSize(200)) + "'"));
- shapes.put("long match", () -> createQuery("UPDATE checked SET r = ? WHERE k = 1 AND c = 1", "a".repeat(chooseSize(MAX_VALUE_BYTES)).getBytes(StandardCharsets.UTF_8)));
- shapes.put("nested checked JSON", () -> createQuery("UPDATE checked SET j = ? WHERE k = 1 AND c = 1", "[".repeat(chooseSize(MAX_VALUE_BYTES)).getBytes(StandardCharsets.UTF_8)));
- shapes.put("batch of constrained writes", () -> createQuery(formatBatch("UPDATE checked SET z1 = 1 WHERE k = 1 AND c = 1;", chooseSize(8000))));
- }
+        shapes.put(
+                "many patterns",
+                () -> createQuery("CREATE TABLE patterns (k int PRIMARY KEY, "
+                        + join("c%d text CHECK REGEXP() = '(a?){0,300}'", chooseSize(1023)) + ")"));
+        shapes.put(
+                "repeated pattern",
+                () -> createQuery(
+                        "ALTER TABLE large ALTER t CHECK REGEXP() = '(" + "a".repeat(chooseSize(1000)) + "){1000}'"));
+        shapes.put(
+                "nested pattern",
+                () -> createQuery("ALTER TABLE large ALTER t CHECK REGEXP() = '"
+                        + nest("(", "a", "){9}", chooseSize(200)) + "'"));
+        shapes.put(
+                "long match",
+                () -> createQuery(
+                        "UPDATE checked SET r = ? WHERE k = 1 AND c = 1",
+                        "a".repeat(chooseSize(MAX_VALUE_BYTES)).getBytes(StandardCharsets.UTF_8)));
+        shapes.put(
+                "nested checked JSON",
+                () -> createQuery(
+                        "UPDATE checked SET j = ? WHERE k = 1 AND c = 1",
+                        "[".repeat(chooseSize(MAX_VALUE_BYTES)).getBytes(StandardCharsets.UTF_8)));
+        shapes.put(
+                "batch of constrained writes",
+                () -> createQuery(formatBatch("UPDATE checked SET z1 = 1 WHERE k = 1 AND c = 1;", chooseSize(8000))));
+    }
 
- private void addReturningShapes() {
- shapes.put("returned copies", () -> createQuery("UPDATE large SET s = {} WHERE k = 0 RETURNING " + join("v", chooseSize(MAX_TOKEN_COUNT / 2))));
- shapes.put("returned wide rows", () -> createQuery("UPDATE wide SET c0 = 1 WHERE k IN (" + join("%d", chooseSize(1024)) + ") RETURNING *"));
- shapes.put("returned static values", () -> createQuery("UPDATE items SET l = [1] WHERE k = 0 AND c IN (" + join("%d", chooseSize(8000)) + ") RETURNING s"));
- shapes.put("returned keys", () -> createQuery("INSERT INTO deep (k, " + join("c%d", 1023) + ") VALUES (1, " + join("0x00", 1023) + ") RETURNING " + join("c0", chooseSize(MAX_TOKEN_COUNT / 3))));
- }
+    private void addReturningShapes() {
+        shapes.put(
+                "returned copies",
+                () -> createQuery(
+                        "UPDATE large SET s = {} WHERE k = 0 RETURNING " + join("v", chooseSize(MAX_TOKEN_COUNT / 2))));
+        shapes.put(
+                "returned wide rows",
+                () -> createQuery(
+                        "UPDATE wide SET c0 = 1 WHERE k IN (" + join("%d", chooseSize(1024)) + ") RETURNING *"));
+        shapes.put(
+                "returned static values",
+                () -> createQuery("UPDATE items SET l = [1] WHERE k = 0 AND c IN (" + join("%d", chooseSize(8000))
+                        + ") RETURNING s"));
+        shapes.put(
+                "returned keys",
+                () -> createQuery("INSERT INTO deep (k, " + join("c%d", 1023) + ") VALUES (1, " + join("0x00", 1023)
+                        + ") RETURNING " + join("c0", chooseSize(MAX_TOKEN_COUNT / 3))));
+    }
 
- private int chooseSize(int limit) {
+    private int chooseSize(int limit) {
         return switch (isAtLimit ? 0 : random.nextInt(5)) {
             case 0 -> limit;
             case 1 -> limit + 1;

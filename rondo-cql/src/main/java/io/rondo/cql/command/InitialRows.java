@@ -1,7 +1,5 @@
 package io.rondo.cql.command;
 
-import io.rondo.protocol.row.Write;
-
 import static java.util.Objects.requireNonNull;
 
 import io.rondo.cql.priority.Costs;
@@ -11,6 +9,7 @@ import io.rondo.cql.row.StoredRow;
 import io.rondo.protocol.api.Workspace;
 import io.rondo.protocol.ring.ClockGaps;
 import io.rondo.protocol.row.Keys;
+import io.rondo.protocol.row.Write;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -94,17 +93,20 @@ final class InitialRows {
     }
 
     /** Shows the rows after {@code writes}, which delete no interval, in place of the initial ones. */
- void advanceTo(List<Write> writes) {
-   Map<byte[], Write> writesByKey = new TreeMap<>(Keys.ORDER);
-   writes.forEach(write -> writesByKey.put(write.key(), write));
-   for (int index = 0; index < targets.size(); index++) {
-     Write write = writesByKey.get(targets.get(index).key());
-     if (write != null) { encodedRows.set(index, write instanceof Write.Put put ? put.value() : null); rows.set(index, null); }
-   }
-   rowsByTarget.clear();
- }
+    void advanceTo(List<Write> writes) {
+        Map<byte[], Write> writesByKey = new TreeMap<>(Keys.ORDER);
+        writes.forEach(write -> writesByKey.put(write.key(), write));
+        for (int index = 0; index < targets.size(); index++) {
+            Write write = writesByKey.get(targets.get(index).key());
+            if (write != null) {
+                encodedRows.set(index, write instanceof Write.Put put ? put.value() : null);
+                rows.set(index, null);
+            }
+        }
+        rowsByTarget.clear();
+    }
 
- /** Those of the program, with the keys that have been located. */
+    /** Those of the program, with the keys that have been located. */
     List<RowTarget> getTargets() {
         return targets;
     }

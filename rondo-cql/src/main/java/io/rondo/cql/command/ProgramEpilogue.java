@@ -15,27 +15,34 @@ import org.jspecify.annotations.Nullable;
  * @param constraints hold for every row that the program writes
  * @param firstRows are shown if a condition fails
  */
-public record ProgramEpilogue(List<RowConstraints> constraints, @Nullable ReturnedRows returnedRows, List<FirstRow> firstRows) {
- /**
-  * The first clustered row of the partition whose static row is at {@code staticRowIndex}.
-  *
-  * @param needsMarker whether only a row that an INSERT wrote counts
-  */
- public record FirstRow(int staticRowIndex, boolean needsMarker) {
-   /** The declared read. Further rows are read on demand. */
-   Span getSpan(List<RowTarget> targets) {
-     Span rows = Partition.ofKey(targets.get(staticRowIndex).key()).getSpan(Slice.ALL_ROWS);
-     return new Span(rows.start(), rows.end(), false, 1, Span.UNLIMITED);
-   }
- }
+public record ProgramEpilogue(
+        List<RowConstraints> constraints, @Nullable ReturnedRows returnedRows, List<FirstRow> firstRows) {
+    /**
+     * The first clustered row of the partition whose static row is at {@code staticRowIndex}.
+     *
+     * @param needsMarker whether only a row that an INSERT wrote counts
+     */
+    public record FirstRow(int staticRowIndex, boolean needsMarker) {
+        /** The declared read. Further rows are read on demand. */
+        Span getSpan(List<RowTarget> targets) {
+            Span rows = Partition.ofKey(targets.get(staticRowIndex).key()).getSpan(Slice.ALL_ROWS);
+            return new Span(rows.start(), rows.end(), false, 1, Span.UNLIMITED);
+        }
+    }
 
- void write(ByteWriter writer) {
-   writer.writeList(constraints, (output, each) -> each.write(output))
-     .writeNullable(returnedRows, (output, each) -> each.write(output))
-     .writeList(firstRows, (output, each) -> output.writeVarint(each.staticRowIndex()).writeBoolean(each.needsMarker()));
- }
+    void write(ByteWriter writer) {
+        writer.writeList(constraints, (output, each) -> each.write(output))
+                .writeNullable(returnedRows, (output, each) -> each.write(output))
+                .writeList(
+                        firstRows,
+                        (output, each) ->
+                                output.writeVarint(each.staticRowIndex()).writeBoolean(each.needsMarker()));
+    }
 
- static ProgramEpilogue read(ByteReader reader) {
-   return new ProgramEpilogue(reader.readList(RowConstraints::read), reader.readNullable(ReturnedRows::read), reader.readList(input -> new FirstRow(input.readVarint(), input.readBoolean())));
- }
+    static ProgramEpilogue read(ByteReader reader) {
+        return new ProgramEpilogue(
+                reader.readList(RowConstraints::read),
+                reader.readNullable(ReturnedRows::read),
+                reader.readList(input -> new FirstRow(input.readVarint(), input.readBoolean())));
+    }
 }

@@ -1,19 +1,18 @@
 package io.rondo.cql.command;
 
-import io.rondo.cql.row.Cell;
-import io.rondo.cql.row.RowView;
-import io.rondo.protocol.row.Row;
-
 import static io.rondo.cql.CqlException.invalid;
 import static java.util.Objects.requireNonNull;
 
 import io.rondo.cql.CqlException;
 import io.rondo.cql.bytes.ThreadCache;
+import io.rondo.cql.row.Cell;
 import io.rondo.cql.row.Limits;
 import io.rondo.cql.row.RowEncoder;
+import io.rondo.cql.row.RowView;
 import io.rondo.cql.row.StoredRow;
 import io.rondo.protocol.api.Workspace;
 import io.rondo.protocol.bytes.ByteWriter;
+import io.rondo.protocol.row.Row;
 import io.rondo.protocol.row.Write;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -33,7 +32,7 @@ final class ProgramEvaluator {
     private final RowSchedule schedule = new RowSchedule();
     private final StagedWrites staged = new StagedWrites(initialRows);
     private final RowEncoder encoder = new RowEncoder();
-private final RowView writtenRow = new RowView();
+    private final RowView writtenRow = new RowView();
 
     /** Set only by an evaluation that succeeds. */
     private List<Write> writes = List.of();
@@ -124,47 +123,62 @@ private final RowView writtenRow = new RowView();
         staged.runSchedule(schedule, timestampMicros);
         Status status = logic.isApplied(branchIndex) ? Status.APPLIED : Status.NOT_APPLIED;
         return finishBranch(program, status, branchIndex, workspace);
- }
+    }
 
- /** Every write of a program passes through here. */
- private byte[] finishBranch(WriteProgram program, Status status, int branchIndex, Workspace workspace) {
- ProgramEpilogue epilogue = program.epilogue();
- if (epilogue != null) {
-   for (int index = 0; index < epilogue.constraints().size(); index++) { epilogue.constraints().get(index).checkWrites(staged.getWrites(), writtenRow, initialRows.getTimestampMicros(), initialRows.getClockGaps(), initialRows.getSteps()); }
-   if (epilogue.returnedRows() != null) { returnedValues = epilogue.returnedRows().evaluateValues(initialRows, staged.getWrites()); }
- }
- byte[] result = branchIndex > 0 || program.alwaysReturnsRows() ? encodeRows(program, status, branchIndex, workspace, initialRows.getTimestampMicros())
+    /** Every write of a program passes through here. */
+    private byte[] finishBranch(WriteProgram program, Status status, int branchIndex, Workspace workspace) {
+        ProgramEpilogue epilogue = program.epilogue();
+        if (epilogue != null) {
+            for (int index = 0; index < epilogue.constraints().size(); index++) {
+                epilogue.constraints()
+                        .get(index)
+                        .checkWrites(
+                                staged.getWrites(),
+                                writtenRow,
+                                initialRows.getTimestampMicros(),
+                                initialRows.getClockGaps(),
+                                initialRows.getSteps());
+            }
+            if (epilogue.returnedRows() != null) {
+                returnedValues = epilogue.returnedRows().evaluateValues(initialRows, staged.getWrites());
+            }
+        }
+        byte[] result = branchIndex > 0 || program.alwaysReturnsRows()
+                ? encodeRows(program, status, branchIndex, workspace, initialRows.getTimestampMicros())
                 : CommandResult.encodeStatus(status);
         writes = staged.getWrites();
         return result;
     }
 
     private byte[] encodeFailure(WriteProgram program, Check failedCheck, Workspace workspace) {
- ProgramEpilogue epilogue = program.epilogue();
- if (epilogue != null && epilogue.returnedRows() != null) {
-   returnedValues = epilogue.returnedRows().evaluateValues(initialRows, List.of());
- } else if (epilogue != null && !epilogue.firstRows().isEmpty()) {
-   returnedValues = readFirstRows(epilogue.firstRows(), program.returnedColumnIds(), workspace);
- }
- return encodeRows(program, Status.NOT_APPLIED, failedCheck.statementIndex(), workspace, initialRows.getTimestampMicros());
- }
+        ProgramEpilogue epilogue = program.epilogue();
+        if (epilogue != null && epilogue.returnedRows() != null) {
+            returnedValues = epilogue.returnedRows().evaluateValues(initialRows, List.of());
+        } else if (epilogue != null && !epilogue.firstRows().isEmpty()) {
+            returnedValues = readFirstRows(epilogue.firstRows(), program.returnedColumnIds(), workspace);
+        }
+        return encodeRows(
+                program, Status.NOT_APPLIED, failedCheck.statementIndex(), workspace, initialRows.getTimestampMicros());
+    }
 
- /** The key and the projection of each row that exists. */
- private List<byte @Nullable []> readFirstRows(List<ProgramEpilogue.FirstRow> firstRows, int[] columnIds, Workspace workspace) {
- RowFinder finder = new RowFinder(initialRows, workspace);
- List<byte @Nullable []> entries = new ArrayList<>();
- for (ProgramEpilogue.FirstRow first : firstRows) {
-   Row row = finder.findFirstRow(first);
-   if (row != null) {
-     StoredRow cells = StoredRow.decode(row.value(), initialRows.getTimestampMicros(), initialRows.getClockGaps());
-     entries.add(row.key());
-     entries.add(projectRow(cells, first.needsMarker() ? new int[] {Cell.EXACT_CLUSTERING} : columnIds));
-   }
- }
- return entries;
- }
+    /** The key and the projection of each row that exists. */
+    private List<byte @Nullable []> readFirstRows(
+            List<ProgramEpilogue.FirstRow> firstRows, int[] columnIds, Workspace workspace) {
+        RowFinder finder = new RowFinder(initialRows, workspace);
+        List<byte @Nullable []> entries = new ArrayList<>();
+        for (ProgramEpilogue.FirstRow first : firstRows) {
+            Row row = finder.findFirstRow(first);
+            if (row != null) {
+                StoredRow cells =
+                        StoredRow.decode(row.value(), initialRows.getTimestampMicros(), initialRows.getClockGaps());
+                entries.add(row.key());
+                entries.add(projectRow(cells, first.needsMarker() ? new int[] {Cell.EXACT_CLUSTERING} : columnIds));
+            }
+        }
+        return entries;
+    }
 
- /** Returns the first check that fails on the initial rows, and schedules those before it that read mutated rows. */
+    /** Returns the first check that fails on the initial rows, and schedules those before it that read mutated rows. */
     private @Nullable Check scheduleChecks(WriteProgram program) {
         for (int index = 0; index < program.checks().size(); index++) {
             Check check = program.checks().get(index);

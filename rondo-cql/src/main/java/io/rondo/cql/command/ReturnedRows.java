@@ -14,34 +14,40 @@ import org.jspecify.annotations.Nullable;
  * @param readsInitialRows whether the values are those before the mutations, as for deleted rows
  */
 public record ReturnedRows(List<ReturnedRow> rows, boolean readsInitialRows) {
- /** The operands of the result row for the table row at {@code rowIndex}. */
- public record ReturnedRow(int rowIndex, List<Operand> values) {}
+    /** The operands of the result row for the table row at {@code rowIndex}. */
+    public record ReturnedRow(int rowIndex, List<Operand> values) {}
 
- /**
-  * Computes {@link CommandResult#rows}: for each row, an entry that is null unless it exists, and then its values. Afterwards,
-  * {@code state} may show the rows after {@code writes}.
-  */
- List<byte @Nullable []> evaluateValues(InitialRows state, List<Write> writes) {
-   if (!readsInitialRows) { state.advanceTo(writes); }
-   List<byte @Nullable []> values = new ArrayList<>();
-   for (ReturnedRow row : rows) {
-     boolean isLive = state.getRow(row.rowIndex()).isLive();
-     values.add(isLive ? new byte[0] : null);
-     for (Operand operand : row.values()) {
-       // Arithmetic on an absent row would turn a failed condition into an error.
-       byte[] value = isLive || !operand.isComputed() ? ByteView.toNullableArray(operand.getValue(state)) : null;
-       state.addComputedBytes(value == null ? 0 : value.length);
-       values.add(value);
-     }
-   }
-   return values;
- }
+    /**
+     * Computes {@link CommandResult#rows}: for each row, an entry that is null unless it exists, and then its values. Afterwards,
+     * {@code state} may show the rows after {@code writes}.
+     */
+    List<byte @Nullable []> evaluateValues(InitialRows state, List<Write> writes) {
+        if (!readsInitialRows) {
+            state.advanceTo(writes);
+        }
+        List<byte @Nullable []> values = new ArrayList<>();
+        for (ReturnedRow row : rows) {
+            boolean isLive = state.getRow(row.rowIndex()).isLive();
+            values.add(isLive ? new byte[0] : null);
+            for (Operand operand : row.values()) {
+                // Arithmetic on an absent row would turn a failed condition into an error.
+                byte[] value =
+                        isLive || !operand.isComputed() ? ByteView.toNullableArray(operand.getValue(state)) : null;
+                state.addComputedBytes(value == null ? 0 : value.length);
+                values.add(value);
+            }
+        }
+        return values;
+    }
 
- void write(ByteWriter writer) {
-   writer.writeList(rows, (output, row) -> Operand.writeAll(row.values(), output.writeVarint(row.rowIndex()))).writeBoolean(readsInitialRows);
- }
+    void write(ByteWriter writer) {
+        writer.writeList(rows, (output, row) -> Operand.writeAll(row.values(), output.writeVarint(row.rowIndex())))
+                .writeBoolean(readsInitialRows);
+    }
 
- static ReturnedRows read(ByteReader reader) {
-   return new ReturnedRows(reader.readList(input -> new ReturnedRow(input.readVarint(), input.readList(Operand::read))), reader.readBoolean());
- }
+    static ReturnedRows read(ByteReader reader) {
+        return new ReturnedRows(
+                reader.readList(input -> new ReturnedRow(input.readVarint(), input.readList(Operand::read))),
+                reader.readBoolean());
+    }
 }

@@ -2,7 +2,6 @@ package io.rondo.cql.command;
 
 import io.rondo.cql.CqlException;
 import io.rondo.cql.row.Cell;
-
 import io.rondo.cql.row.Limits;
 import io.rondo.cql.row.StoredRow;
 import io.rondo.protocol.api.Workspace;
@@ -19,8 +18,8 @@ final class RowFinder {
     private static final int MAX_PAGE_BYTES = 1 << 20;
     private static final int STEPS_PER_ROW = 16;
 
-/** A partition that only UPDATE writes has no marker, and each failed condition would read all of it. */
-private static final int MAX_MARKER_SEARCH_BYTES = 16 << 10;
+    /** A partition that only UPDATE writes has no marker, and each failed condition would read all of it. */
+    private static final int MAX_MARKER_SEARCH_BYTES = 16 << 10;
 
     private final InitialRows rows;
     private final Workspace workspace;
@@ -50,16 +49,23 @@ private static final int MAX_MARKER_SEARCH_BYTES = 16 << 10;
     }
 
     /** Null if there is none within the limit on reads, because the row only describes a failure. */
- @Nullable Row findFirstRow(ProgramEpilogue.FirstRow first) {
-   try {
-     return findFirstLiveRow(first.getSpan(rows.getTargets()), false, rows.getTarget(first.staticRowIndex()), first.needsMarker());
-   } catch (CqlException e) {
-     if (!Limits.isLimitError(e)) { throw e; }
-     return null;
-   }
- }
+    @Nullable
+    Row findFirstRow(ProgramEpilogue.FirstRow first) {
+        try {
+            return findFirstLiveRow(
+                    first.getSpan(rows.getTargets()),
+                    false,
+                    rows.getTarget(first.staticRowIndex()),
+                    first.needsMarker());
+        } catch (CqlException e) {
+            if (!Limits.isLimitError(e)) {
+                throw e;
+            }
+            return null;
+        }
+    }
 
- /** Expired rows stay stored until they are swept, so pages grow while they hold nothing else. */
+    /** Expired rows stay stored until they are swept, so pages grow while they hold nothing else. */
     private @Nullable Row findFirstLiveRow(Span slice, boolean isReversed, RowTarget target, boolean needsMarker) {
         byte[] start = slice.start();
         byte[] end = slice.end();

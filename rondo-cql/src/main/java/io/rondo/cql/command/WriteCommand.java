@@ -49,8 +49,10 @@ public final class WriteCommand implements Command {
                 reads.add(span);
             }
         }
-        if (program.epilogue() != null) { program.epilogue().firstRows().forEach(row -> reads.add(row.getSpan(program.rows()))); }
-Span.sortAndDeduplicate(reads);
+        if (program.epilogue() != null) {
+            program.epilogue().firstRows().forEach(row -> reads.add(row.getSpan(program.rows())));
+        }
+        Span.sortAndDeduplicate(reads);
         if (guard != null) {
             guard.addReads(tokens, reads);
         }
@@ -129,7 +131,9 @@ Span.sortAndDeduplicate(reads);
     @Override
     public boolean readsOnDemand() {
         ProgramEpilogue epilogue = program.epilogue();
-return (program.logic() != null || (epilogue != null && !epilogue.firstRows().isEmpty())) && program.selection().spans().stream().noneMatch(Span::hasLimit);
+        return (program.logic() != null
+                        || (epilogue != null && !epilogue.firstRows().isEmpty()))
+                && program.selection().spans().stream().noneMatch(Span::hasLimit);
     }
 
     @Override

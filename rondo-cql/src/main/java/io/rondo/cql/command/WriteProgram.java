@@ -30,11 +30,12 @@ public record WriteProgram(
         ReadCommand selection,
         @Nullable CqlException bindError,
         byte @Nullable [] resultContext,
-        @Nullable ProgramLogic logic, @Nullable ProgramEpilogue epilogue) {
+        @Nullable ProgramLogic logic,
+        @Nullable ProgramEpilogue epilogue) {
     private static final int ALWAYS_RETURNS_ROWS = 1;
     private static final int HAS_RESULT_CONTEXT = 2;
     private static final int HAS_EPILOGUE = 4;
-private static final int HAS_LOGIC = 0x40;
+    private static final int HAS_LOGIC = 0x40;
 
     /** A program that only fails with {@code error}. */
     public static WriteProgram ofBindError(CqlException error) {
@@ -52,12 +53,25 @@ private static final int HAS_LOGIC = 0x40;
                 List.of(new Mutation.Update(0, 0, List.of(addition))),
                 noColumnIds,
                 false,
-                ReadCommand.EMPTY, null, null, null, null);
+                ReadCommand.EMPTY,
+                null,
+                null,
+                null,
+                null);
     }
 
     public WriteProgram withResultContext(byte[] context) {
         return new WriteProgram(
-                rows, checks, mutations, returnedColumnIds, alwaysReturnsRows, selection, bindError, context, logic, epilogue);
+                rows,
+                checks,
+                mutations,
+                returnedColumnIds,
+                alwaysReturnsRows,
+                selection,
+                bindError,
+                context,
+                logic,
+                epilogue);
     }
 
     /** The most bytes that {@link #resultContext} adds to the encoding. The client does not choose them, so no limit counts them. */
@@ -77,13 +91,17 @@ private static final int HAS_LOGIC = 0x40;
         Commands.writeIds(returnedColumnIds, writer);
         selection.write(writer.writeByte((alwaysReturnsRows ? ALWAYS_RETURNS_ROWS : 0)
                 | (resultContext == null ? 0 : HAS_RESULT_CONTEXT)
-                | (epilogue == null ? 0 : HAS_EPILOGUE) | (logic == null ? 0 : HAS_LOGIC)));
+                | (epilogue == null ? 0 : HAS_EPILOGUE)
+                | (logic == null ? 0 : HAS_LOGIC)));
         if (resultContext != null) {
             writer.writeBytes(resultContext);
         }
         if (logic != null) {
-            logic.write(writer); }
-if (epilogue != null) { epilogue.write(writer); }
+            logic.write(writer);
+        }
+        if (epilogue != null) {
+            epilogue.write(writer);
+        }
     }
 
     static WriteProgram read(ByteReader reader) {
@@ -101,6 +119,7 @@ if (epilogue != null) { epilogue.write(writer); }
                 ReadCommand.read(reader),
                 null,
                 (flags & HAS_RESULT_CONTEXT) == 0 ? null : reader.readBytes(),
-                (flags & HAS_LOGIC) == 0 ? null : ProgramLogic.read(reader), (flags & HAS_EPILOGUE) == 0 ? null : ProgramEpilogue.read(reader));
+                (flags & HAS_LOGIC) == 0 ? null : ProgramLogic.read(reader),
+                (flags & HAS_EPILOGUE) == 0 ? null : ProgramEpilogue.read(reader));
     }
 }

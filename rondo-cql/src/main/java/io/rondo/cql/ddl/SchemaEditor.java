@@ -68,7 +68,6 @@ public final class SchemaEditor {
         Schema changed = applyStatement(statement);
         if (changed.getTables().anyMatch(table -> !table.constraints().isEmpty())) {
             Features.checkAvailable(featureLevel, "CHECK");
-            
         }
         return changed;
     }

@@ -57,7 +57,9 @@ record Selection(List<ColumnSpec> columns, List<Term> terms, List<Aggregate> agg
         rows.finishRow();
     }
 
-    static List<DataStatement.Selector> getSelectors(DataStatement.Select select, Table table) { return SelectorNames.expandWildcard(select.selectors(), table); }
+    static List<DataStatement.Selector> getSelectors(DataStatement.Select select, Table table) {
+        return SelectorNames.expandWildcard(select.selectors(), table);
+    }
 
     /** As in Cassandra, a cast to its own type keeps the name of a column, unless that is in descending order. */
     private static String getDefaultName(Expression expression, Term term, Table table) {

@@ -2,7 +2,6 @@ package io.rondo.cql.select;
 
 import io.rondo.cql.schema.Table;
 import io.rondo.cql.syntax.DataStatement;
-
 import io.rondo.cql.syntax.Expression;
 import io.rondo.cql.syntax.TypeName;
 import java.util.List;
@@ -73,8 +72,8 @@ public final class SelectorNames {
         return expressions.stream().map(SelectorNames::getName).collect(Collectors.joining(", ", prefix, suffix));
     }
 
-/** The columns of {@code table} if {@code selectors} is empty. */
-public     static List<DataStatement.Selector> expandWildcard(List<DataStatement.Selector> selectors, Table table) {
+    /** The columns of {@code table} if {@code selectors} is empty. */
+    public static List<DataStatement.Selector> expandWildcard(List<DataStatement.Selector> selectors, Table table) {
         if (!selectors.isEmpty()) {
             return selectors;
         }
@@ -83,5 +82,4 @@ public     static List<DataStatement.Selector> expandWildcard(List<DataStatement
                         new DataStatement.Selector(new Expression.Identifier(column.name()), null, column.name()))
                 .toList();
     }
-
 }

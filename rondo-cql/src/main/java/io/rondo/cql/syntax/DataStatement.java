@@ -69,23 +69,47 @@ public sealed interface DataStatement extends Statement {
 
         Condition condition();
 
-/** Null without a RETURNING clause, and empty for {@code *}. */
-@Nullable List<Selector> returning();
+        /** Null without a RETURNING clause, and empty for {@code *}. */
+        @Nullable
+        List<Selector> returning();
     }
 
-    record Insert(QualifiedName table, List<String> columns, List<Expression> values, Using using, Condition condition, @Nullable List<Selector> returning)
+    record Insert(
+            QualifiedName table,
+            List<String> columns,
+            List<Expression> values,
+            Using using,
+            Condition condition,
+            @Nullable List<Selector> returning)
             implements Modification {}
 
     /** With {@code isDefaultUnset}, omitted columns keep their values instead of becoming null. */
-    record InsertJson(QualifiedName table, Expression json, boolean isDefaultUnset, Using using, Condition condition, @Nullable List<Selector> returning)
+    record InsertJson(
+            QualifiedName table,
+            Expression json,
+            boolean isDefaultUnset,
+            Using using,
+            Condition condition,
+            @Nullable List<Selector> returning)
             implements Modification {}
 
     record Update(
-            QualifiedName table, List<Assignment> assignments, List<Relation> where, Using using, Condition condition, @Nullable List<Selector> returning)
+            QualifiedName table,
+            List<Assignment> assignments,
+            List<Relation> where,
+            Using using,
+            Condition condition,
+            @Nullable List<Selector> returning)
             implements Modification {}
 
     /** {@code targets} are the columns, elements and fields to delete. With none, rows are deleted. */
-    record Delete(QualifiedName table, List<Expression> targets, List<Relation> where, Using using, Condition condition, @Nullable List<Selector> returning)
+    record Delete(
+            QualifiedName table,
+            List<Expression> targets,
+            List<Relation> where,
+            Using using,
+            Condition condition,
+            @Nullable List<Selector> returning)
             implements Modification {}
 
     record Batch(Batch.Kind kind, Using using, List<Modification> statements) implements DataStatement {

@@ -100,13 +100,17 @@ final class StatementBuilder {
     }
 
     private static List<Modification> buildModifications(List<CqlParser.ModificationContext> contexts) {
-        if (contexts.stream().anyMatch(context -> context.RETURNING() != null)) { throw CqlException.unsupported("RETURNING in a batch or transaction; use the SELECT of a transaction"); }
-return contexts.stream().map(StatementBuilder::buildModification).toList();
+        if (contexts.stream().anyMatch(context -> context.RETURNING() != null)) {
+            throw CqlException.unsupported("RETURNING in a batch or transaction; use the SELECT of a transaction");
+        }
+        return contexts.stream().map(StatementBuilder::buildModification).toList();
     }
 
     private static Modification buildModification(CqlParser.ModificationContext context) {
-        List<DataStatement.Selector> returning = context.RETURNING() == null ? null : buildSelectors(context.selectors());
-if (context.insert() != null) { return buildInsert(context.insert(), returning);
+        List<DataStatement.Selector> returning =
+                context.RETURNING() == null ? null : buildSelectors(context.selectors());
+        if (context.insert() != null) {
+            return buildInsert(context.insert(), returning);
         }
         CqlParser.UpdateContext update = context.update();
         if (update != null) {
@@ -117,7 +121,8 @@ if (context.insert() != null) { return buildInsert(context.insert(), returning);
                             .toList(),
                     buildRelations(update.relations()),
                     buildUsing(update.using()),
-                    buildCondition(update.condition()), returning);
+                    buildCondition(update.condition()),
+                    returning);
         }
         CqlParser.DeleteContext delete = context.delete();
         return new DataStatement.Delete(
@@ -125,10 +130,12 @@ if (context.insert() != null) { return buildInsert(context.insert(), returning);
                 buildAll(delete.expressions()),
                 buildRelations(delete.relations()),
                 buildUsing(delete.using()),
-                buildCondition(delete.condition()), returning);
+                buildCondition(delete.condition()),
+                returning);
     }
 
-    private static Modification buildInsert(CqlParser.InsertContext context, @Nullable List<DataStatement.Selector> returning) {
+    private static Modification buildInsert(
+            CqlParser.InsertContext context, @Nullable List<DataStatement.Selector> returning) {
         QualifiedName table = readName(context.name());
         Using using = buildUsing(context.using());
         Condition condition =
@@ -138,8 +145,16 @@ if (context.insert() != null) { return buildInsert(context.insert(), returning);
                         table,
                         readIdentifiers(context.identifiers()),
                         buildAll(context.expressions()),
-                        using, condition, returning) : new DataStatement.InsertJson(
-                        table, ExpressionBuilder.build(context.atom()), context.UNSET() != null, using, condition, returning);
+                        using,
+                        condition,
+                        returning)
+                : new DataStatement.InsertJson(
+                        table,
+                        ExpressionBuilder.build(context.atom()),
+                        context.UNSET() != null,
+                        using,
+                        condition,
+                        returning);
     }
 
     private static DataStatement.Assignment buildAssignment(CqlParser.AssignmentContext context) {

@@ -81,7 +81,8 @@ public final class SystemTables {
                 columns,
                 values,
                 DataStatement.Using.NONE,
-                DataStatement.Condition.NONE, null);
+                DataStatement.Condition.NONE,
+                null);
     }
 
     private static Expression toExpression(Object value) {

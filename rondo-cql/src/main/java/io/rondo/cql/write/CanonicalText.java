@@ -84,10 +84,10 @@ final class CanonicalText {
             case COLUMNS -> "COLUMNS";
         };
         List<DataStatement.Selector> returning = statement.returning();
-return label + "[table=" + formatName(statement.table())
+        return label + "[table=" + formatName(statement.table())
                 + ", " + fields
                 + (returning == null ? "" : ", returning=" + formatList(returning, this::formatSelector))
-+ ", using=" + formatUsing(statement.using())
+                + ", using=" + formatUsing(statement.using())
                 + ", condition=Condition[kind=" + conditionKind
                 + ", relations=" + formatRelations(statement.condition().relations()) + "]]";
     }

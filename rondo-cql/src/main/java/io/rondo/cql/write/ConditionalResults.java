@@ -1,20 +1,18 @@
 package io.rondo.cql.write;
 
-import io.rondo.cql.command.ProgramEpilogue;
-import io.rondo.cql.row.Partition;
-import io.rondo.cql.row.Slice;
-import java.util.Map;
-import java.util.TreeSet;
 import static java.util.Objects.requireNonNull;
 
 import io.rondo.cql.bytes.ThreadCache;
 import io.rondo.cql.command.CommandResult;
+import io.rondo.cql.command.ProgramEpilogue;
 import io.rondo.cql.command.RowTarget;
 import io.rondo.cql.command.Status;
 import io.rondo.cql.plan.Result;
 import io.rondo.cql.plan.ResultRows;
 import io.rondo.cql.row.Cell;
+import io.rondo.cql.row.Partition;
 import io.rondo.cql.row.RowView;
+import io.rondo.cql.row.Slice;
 import io.rondo.cql.row.TableLayout;
 import io.rondo.cql.schema.Column;
 import io.rondo.cql.schema.Table;
@@ -27,9 +25,11 @@ import io.rondo.protocol.ring.ClockGaps;
 import io.rondo.protocol.row.Keys;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -44,7 +44,7 @@ final class ConditionalResults {
     private final TableLayout layout;
     private final boolean spansTables;
     private final boolean writesStaticRow;
-private final boolean namesClusteredRows;
+    private final boolean namesClusteredRows;
     private final Result applied;
     private final Result notApplied;
 
@@ -61,8 +61,9 @@ private final boolean namesClusteredRows;
                         statement.layout().table().id() != layout.table().id());
         writesStaticRow = statements.stream()
                 .anyMatch(statement -> !statement.staticUpdates().isEmpty());
-        namesClusteredRows = layout.clusteringKey().isEmpty() || statements.stream().anyMatch(statement -> statement.where().restricts(Column.Kind.CLUSTERING));
-List<ColumnSpec> appliedSpecs = List.of(layout.describe("[applied]", NativeType.BOOLEAN));
+        namesClusteredRows = layout.clusteringKey().isEmpty()
+                || statements.stream().anyMatch(statement -> statement.where().restricts(Column.Kind.CLUSTERING));
+        List<ColumnSpec> appliedSpecs = List.of(layout.describe("[applied]", NativeType.BOOLEAN));
         applied = Result.Rows.ofRow(appliedSpecs, TRUE);
         notApplied = Result.Rows.ofRow(appliedSpecs, FALSE);
         columns = spansTables ? List.of() : getFailureColumns(statements, isBatch);
@@ -85,25 +86,33 @@ List<ColumnSpec> appliedSpecs = List.of(layout.describe("[applied]", NativeType.
         return !spansTables;
     }
 
-    boolean showsFirstRows() { return !spansTables && layout.hasStaticColumns(); }
+    boolean showsFirstRows() {
+        return !spansTables && layout.hasStaticColumns();
+    }
 
- /** As in Cassandra, a failure shows the first row of each partition of which the bound conditions test only the static row. */
- void addFirstRows(ProgramBuilder program) {
-   Map<byte[], Integer> staticIndexes = new TreeMap<>(Keys.ORDER);
-   Set<byte[]> prefixesWithTestedRows = new TreeSet<>(Keys.ORDER);
-   List<RowTarget> targets = program.getRows();
-   for (int index = 0; index < targets.size(); index++) {
-     byte[] key = targets.get(index).key();
-     if (targets.get(index).isReturned()) {
-       byte[] prefix = Partition.ofKey(key).prefix();
-       if (Slice.isStaticRow(key, prefix.length)) { staticIndexes.put(prefix, index); } else { prefixesWithTestedRows.add(prefix); }
-     }
-   }
-   staticIndexes.keySet().removeAll(prefixesWithTestedRows);
-   staticIndexes.values().forEach(index -> program.addFirstRow(new ProgramEpilogue.FirstRow(index, !namesClusteredRows)));
- }
+    /** As in Cassandra, a failure shows the first row of each partition of which the bound conditions test only the static row. */
+    void addFirstRows(ProgramBuilder program) {
+        Map<byte[], Integer> staticIndexes = new TreeMap<>(Keys.ORDER);
+        Set<byte[]> prefixesWithTestedRows = new TreeSet<>(Keys.ORDER);
+        List<RowTarget> targets = program.getRows();
+        for (int index = 0; index < targets.size(); index++) {
+            byte[] key = targets.get(index).key();
+            if (targets.get(index).isReturned()) {
+                byte[] prefix = Partition.ofKey(key).prefix();
+                if (Slice.isStaticRow(key, prefix.length)) {
+                    staticIndexes.put(prefix, index);
+                } else {
+                    prefixesWithTestedRows.add(prefix);
+                }
+            }
+        }
+        staticIndexes.keySet().removeAll(prefixesWithTestedRows);
+        staticIndexes
+                .values()
+                .forEach(index -> program.addFirstRow(new ProgramEpilogue.FirstRow(index, !namesClusteredRows)));
+    }
 
- /** See {@link WriteProgram#returnedColumnIds}. */
+    /** See {@link WriteProgram#returnedColumnIds}. */
     int[] getColumnIds() {
         return columnIds;
     }
@@ -143,8 +152,14 @@ List<ColumnSpec> appliedSpecs = List.of(layout.describe("[applied]", NativeType.
         for (RowTarget target : targets) {
             byte[] value = target.isReturned() ? result.rows().get(index++) : null;
             if (value != null) {
-                rows.put(target.key(), value); } }
-for (; index < result.rows().size(); index += 2) { rows.put(requireNonNull(result.rows().get(index)), requireNonNull(result.rows().get(index + 1))); }
+                rows.put(target.key(), value);
+            }
+        }
+        for (; index < result.rows().size(); index += 2) {
+            rows.put(
+                    requireNonNull(result.rows().get(index)),
+                    requireNonNull(result.rows().get(index + 1)));
+        }
         return rows;
     }
 

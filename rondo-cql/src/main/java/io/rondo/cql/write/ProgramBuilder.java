@@ -1,11 +1,5 @@
 package io.rondo.cql.write;
 
-import io.rondo.cql.command.ProgramEpilogue;
-import io.rondo.cql.command.ReturnedRows;
-import io.rondo.cql.command.RowConstraints;
-import java.util.LinkedHashSet;
-import java.util.Set;
-
 import static java.util.Objects.requireNonNull;
 
 import io.rondo.cql.CqlException;
@@ -17,8 +11,11 @@ import io.rondo.cql.command.ColumnReference;
 import io.rondo.cql.command.Mutation;
 import io.rondo.cql.command.Operand;
 import io.rondo.cql.command.Operation;
+import io.rondo.cql.command.ProgramEpilogue;
 import io.rondo.cql.command.ProgramLogic;
 import io.rondo.cql.command.ReadCommand;
+import io.rondo.cql.command.ReturnedRows;
+import io.rondo.cql.command.RowConstraints;
 import io.rondo.cql.command.RowLocator;
 import io.rondo.cql.command.RowTarget;
 import io.rondo.cql.command.ValueTest;
@@ -37,7 +34,9 @@ import io.rondo.protocol.row.Span;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -53,10 +52,10 @@ final class ProgramBuilder implements Bindings.ErrorCollector {
     private final LongArrayList tokens = new LongArrayList();
     private final List<RowTarget> rows = new ArrayList<>();
     private final List<Check> checks = new ArrayList<>();
- private final Set<RowConstraints> constraints = new LinkedHashSet<>();
- private final List<ReturnedRows.ReturnedRow> returnedRows = new ArrayList<>();
- private final List<ProgramEpilogue.FirstRow> firstRows = new ArrayList<>();
- private boolean returnsInitialRows;
+    private final Set<RowConstraints> constraints = new LinkedHashSet<>();
+    private final List<ReturnedRows.ReturnedRow> returnedRows = new ArrayList<>();
+    private final List<ProgramEpilogue.FirstRow> firstRows = new ArrayList<>();
+    private boolean returnsInitialRows;
     private final List<Mutation> mutations = new ArrayList<>();
     private final List<ProgramLogic.Branch> branches = new ArrayList<>();
     private final List<Operand> returnedValues = new ArrayList<>();
@@ -127,21 +126,32 @@ final class ProgramBuilder implements Bindings.ErrorCollector {
         return rows.get(rowIndex).key();
     }
 
-    List<RowTarget> getRows() { return rows; }
+    List<RowTarget> getRows() {
+        return rows;
+    }
 
- void addConstraints(RowConstraints tableConstraints) { if (constraints.add(tableConstraints)) { addPart(tableConstraints.getEncodedLength()); } }
+    void addConstraints(RowConstraints tableConstraints) {
+        if (constraints.add(tableConstraints)) {
+            addPart(tableConstraints.getEncodedLength());
+        }
+    }
 
- Operand countOperand(Operand operand) { addOperand(operand, 0); return operand; }
+    Operand countOperand(Operand operand) {
+        addOperand(operand, 0);
+        return operand;
+    }
 
- /** @param isInitial whether the values are those before the mutations */
- void addReturnedRow(ReturnedRows.ReturnedRow row, boolean isInitial) {
-   returnedRows.add(row);
-   returnsInitialRows = isInitial;
- }
+    /** @param isInitial whether the values are those before the mutations */
+    void addReturnedRow(ReturnedRows.ReturnedRow row, boolean isInitial) {
+        returnedRows.add(row);
+        returnsInitialRows = isInitial;
+    }
 
- void addFirstRow(ProgramEpilogue.FirstRow firstRow) { firstRows.add(firstRow); }
+    void addFirstRow(ProgramEpilogue.FirstRow firstRow) {
+        firstRows.add(firstRow);
+    }
 
- int getMutationCount() {
+    int getMutationCount() {
         return mutations.size();
     }
 
@@ -250,7 +260,9 @@ final class ProgramBuilder implements Bindings.ErrorCollector {
                 alwaysReturnsRows,
                 selection.isEmpty() ? ReadCommand.EMPTY : new ReadCommand(drain(selection)),
                 firstError,
-                null, logic, drainEpilogue());
+                null,
+                logic,
+                drainEpilogue());
         letRowCount = 0;
         locatedRowCount = 0;
         needsLogic = false;
@@ -275,13 +287,18 @@ final class ProgramBuilder implements Bindings.ErrorCollector {
     }
 
     private @Nullable ProgramEpilogue drainEpilogue() {
- if (constraints.isEmpty() && returnedRows.isEmpty() && firstRows.isEmpty()) { return null; }
- ProgramEpilogue epilogue = new ProgramEpilogue(List.copyOf(constraints), returnedRows.isEmpty() ? null : new ReturnedRows(drain(returnedRows), returnsInitialRows), drain(firstRows));
- constraints.clear();
- return epilogue;
- }
+        if (constraints.isEmpty() && returnedRows.isEmpty() && firstRows.isEmpty()) {
+            return null;
+        }
+        ProgramEpilogue epilogue = new ProgramEpilogue(
+                List.copyOf(constraints),
+                returnedRows.isEmpty() ? null : new ReturnedRows(drain(returnedRows), returnsInitialRows),
+                drain(firstRows));
+        constraints.clear();
+        return epilogue;
+    }
 
- private static <T> List<T> drain(List<T> elements) {
+    private static <T> List<T> drain(List<T> elements) {
         List<T> copy = elements.size() == 1 ? List.of(elements.getFirst()) : List.copyOf(elements);
         elements.clear();
         return copy;

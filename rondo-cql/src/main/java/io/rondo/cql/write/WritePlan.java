@@ -1,10 +1,8 @@
 package io.rondo.cql.write;
 
-import io.rondo.cql.CqlException;
-import io.rondo.cql.command.Operation.Kind;
-
 import static io.rondo.cql.CqlException.invalid;
 
+import io.rondo.cql.CqlException;
 import io.rondo.cql.Features;
 import io.rondo.cql.command.CommandResult;
 import io.rondo.cql.command.RowTarget;
@@ -43,15 +41,17 @@ public final class WritePlan extends CommandPlan {
 
     private final Supplier<PlanSource> source;
     private final @Nullable ConditionalResults conditionalResults;
-private final @Nullable ReturningClause returning;
+    private final @Nullable ReturningClause returning;
 
     private WritePlan(
             List<Entry> entries,
             List<ColumnSpec> variables,
             List<Submitter.OffsetTerm> requestIds,
             DataStatement.Batch.@Nullable Kind batchKind,
-            @Nullable ReturningClause returning, Supplier<PlanSource> source) { this.returning = returning;
-this.source = source;
+            @Nullable ReturningClause returning,
+            Supplier<PlanSource> source) {
+        this.returning = returning;
+        this.source = source;
         this.entries = entries;
         this.variables = variables;
         this.requestIds = requestIds;
@@ -85,8 +85,10 @@ this.source = source;
         List<ColumnSpec> variables = new ArrayList<>();
         List<Submitter.OffsetTerm> requestIds = new ArrayList<>();
         for (WritePlan plan : plans) {
-            if (plan.returning != null) { throw CqlException.unsupported("RETURNING in a batch; use the SELECT of a transaction"); }
-int offset = variables.size();
+            if (plan.returning != null) {
+                throw CqlException.unsupported("RETURNING in a batch; use the SELECT of a transaction");
+            }
+            int offset = variables.size();
             plan.entries.forEach(entry -> entries.add(new Entry(entry.statement(), offset, entry.hash())));
             plan.requestIds.forEach(id -> requestIds.add(new Submitter.OffsetTerm(id.term(), offset)));
             variables.addAll(plan.variables);
@@ -132,7 +134,8 @@ int offset = variables.size();
     }
 
     @Override
-    public List<ColumnSpec> getResultColumns() { return returning == null ? List.of() : returning.getColumns();
+    public List<ColumnSpec> getResultColumns() {
+        return returning == null ? List.of() : returning.getColumns();
     }
 
     @Override
@@ -173,16 +176,26 @@ int offset = variables.size();
                     .bind(
                             new Bindings(execution, entry.markerOffset(), builder, volatileValues),
                             builder,
-                            index, results != null && results.returnsRows()); }
- if (returning != null) { returning.bind(new Bindings(execution, 0, builder, volatileValues), builder); } else if (results != null && results.showsFirstRows() && execution.getCluster().getFeatureLevel().supportsRelease07()) { results.addFirstRows(builder); }
+                            index,
+                            results != null && results.returnsRows());
+        }
+        if (returning != null) {
+            returning.bind(new Bindings(execution, 0, builder, volatileValues), builder);
+        } else if (results != null
+                && results.showsFirstRows()
+                && execution.getCluster().getFeatureLevel().supportsRelease07()) {
+            results.addFirstRows(builder);
+        }
         long[] tokens = builder.getTokens();
         WriteProgram program = builder.build(results == null ? NO_COLUMNS : results.getColumnIds(), returning != null);
         return new BoundWrite(tokens, program, result -> formatResult(result, program.rows()));
     }
 
     private Result formatResult(CommandResult result, List<RowTarget> targets) {
-        if (returning != null) { return returning.formatResult(result); }
-return conditionalResults == null ? Result.EMPTY : conditionalResults.format(result, targets);
+        if (returning != null) {
+            return returning.formatResult(result);
+        }
+        return conditionalResults == null ? Result.EMPTY : conditionalResults.format(result, targets);
     }
 
     private static WritePlan plan(
@@ -193,7 +206,7 @@ return conditionalResults == null ? Result.EMPTY : conditionalResults.format(res
         List<Entry> entries = new ArrayList<>();
         List<Submitter.OffsetTerm> requestIds = new ArrayList<>();
         ReturningClause returning = null;
-for (DataStatement.Modification syntax : statements) {
+        for (DataStatement.Modification syntax : statements) {
             LowPriorityThread.pauseIfDue();
             TermCompiler compiler = scope.createCompiler(syntax.table());
             WriteStatement statement = WriteStatementCompiler.compile(compiler, Lets.NONE, syntax);
@@ -202,8 +215,11 @@ for (DataStatement.Modification syntax : statements) {
                             statement.requestId())
                     .filter(Objects::nonNull)
                     .forEach(term -> requestIds.add(new Submitter.OffsetTerm(term, 0)));
-            if (syntax.returning() != null) { returning = new ReturningClause(compiler, statement, syntax.returning()); }
-entries.add(new Entry( statement, 0, new StatementHash(List.of(statement.layout().table()), syntax)));
+            if (syntax.returning() != null) {
+                returning = new ReturningClause(compiler, statement, syntax.returning());
+            }
+            entries.add(new Entry(
+                    statement, 0, new StatementHash(List.of(statement.layout().table()), syntax)));
         }
         PlanSource source = PlanSource.capture(
                 scope,

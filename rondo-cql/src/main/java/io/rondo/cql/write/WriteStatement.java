@@ -1,10 +1,9 @@
 package io.rondo.cql.write;
 
-import io.rondo.cql.command.RowConstraints;
-
 import io.rondo.cql.command.Check;
 import io.rondo.cql.command.ColumnReference;
 import io.rondo.cql.command.Operation;
+import io.rondo.cql.command.RowConstraints;
 import io.rondo.cql.plan.Execution;
 import io.rondo.cql.row.Cell;
 import io.rondo.cql.row.Limits;
@@ -44,7 +43,9 @@ record WriteStatement(
         Condition.Kind conditionKind,
         List<ColumnCondition> conditions,
         boolean isStaticOnly,
-        boolean hasArithmetic, boolean hasReturning, @Nullable RowConstraints constraints,
+        boolean hasArithmetic,
+        boolean hasReturning,
+        @Nullable RowConstraints constraints,
         @Nullable Term ttl,
         @Nullable Term requestId,
         @Nullable Function<Bindings, List<byte @Nullable []>> jsonParser,
@@ -80,8 +81,11 @@ record WriteStatement(
     /** Adds this statement to {@code program}. With {@code returnsRows}, a failed condition reports what it read. */
     void bind(Bindings bindings, ProgramBuilder program, int statementIndex, boolean returnsRows) {
         bindJson(bindings);
-        if (constraints != null) { program.addConstraints(constraints); }
-if (computed != null) { computed.bind(this, bindings, program, statementIndex, returnsRows);
+        if (constraints != null) {
+            program.addConstraints(constraints);
+        }
+        if (computed != null) {
+            computed.bind(this, bindings, program, statementIndex, returnsRows);
             return;
         }
         int earlierMutationCount = program.getMutationCount();
@@ -138,7 +142,9 @@ if (computed != null) { computed.bind(this, bindings, program, statementIndex, r
         List<Operation> operations = operationsOfRow.apply(span.start());
         boolean testsRow = conditionKind == Condition.Kind.COLUMNS ? hasCondition(false) : isConditional();
         boolean updatesRow = kind != Kind.DELETE_ROWS && !operations.isEmpty();
-        int rowIndex = updatesRow || testsRow || hasReturning ? program.addRow(layout, span.start(), returnsRows && testsRow) : NO_ROW;
+        int rowIndex = updatesRow || testsRow || hasReturning
+                ? program.addRow(layout, span.start(), returnsRows && testsRow)
+                : NO_ROW;
         if (updatesRow) {
             program.addUpdate(rowIndex, ttlSeconds, operations);
         } else if (kind == Kind.DELETE_ROWS) {

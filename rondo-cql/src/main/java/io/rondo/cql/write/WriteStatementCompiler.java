@@ -1,17 +1,15 @@
 package io.rondo.cql.write;
 
-import io.rondo.cql.command.RowConstraints;
-import io.rondo.cql.schema.Table;
-import io.rondo.cql.syntax.CheckRule;
-import java.util.stream.Stream;
-
 import static io.rondo.cql.CqlException.invalid;
 
 import io.rondo.cql.CqlException;
 import io.rondo.cql.command.Operation;
+import io.rondo.cql.command.RowConstraints;
 import io.rondo.cql.plan.Execution;
 import io.rondo.cql.row.TableLayout;
 import io.rondo.cql.schema.Column;
+import io.rondo.cql.schema.Table;
+import io.rondo.cql.syntax.CheckRule;
 import io.rondo.cql.syntax.DataStatement;
 import io.rondo.cql.syntax.DataStatement.Condition;
 import io.rondo.cql.syntax.Expression;
@@ -29,6 +27,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Validates one INSERT, UPDATE or DELETE against its table. */
@@ -101,7 +100,9 @@ final class WriteStatementCompiler {
                 statement.condition().kind(),
                 conditions,
                 isStaticOnly,
-                updates.stream().anyMatch(ColumnUpdate::isArithmetic), statement.returning() != null, kind == WriteStatement.Kind.DELETE_ROWS ? null : selectConstraints(),
+                updates.stream().anyMatch(ColumnUpdate::isArithmetic),
+                statement.returning() != null,
+                kind == WriteStatement.Kind.DELETE_ROWS ? null : selectConstraints(),
                 ttl,
                 compileRequestId(compiler, statement.using()),
                 jsonParser,
@@ -148,18 +149,34 @@ final class WriteStatementCompiler {
     }
 
     /** A new row can violate the constraints on its key and NOT NULL, whichever columns the statement names. */
- private @Nullable RowConstraints selectConstraints() {
-   Table table = layout.table();
-   if (table.constraints().isEmpty()) { return null; }
-   Set<Integer> columnIds = Stream.concat(updates.stream().map(update -> update.target().column()), table.columns().stream().filter(column -> jsonColumns != null || column.isPrimaryKey())).map(Column::id).collect(Collectors.toSet());
-   // The error of a decrement tells whether the counter was below it.
-   if (layout.hasCounters() && updates.stream().anyMatch(update -> !table.getConstraints(update.target().column()).isEmpty())) { compiler.getSchema().addRevealedTable(table); }
-   RowConstraints constraints = RowConstraints.create(table, table.constraints().stream().filter(constraint -> columnIds.contains(constraint.columnId()) || constraint.rules().contains(CheckRule.NOT_NULL)).toList());
-   compiler.getSchema().addDerivedBytes(constraints == null ? 0 : constraints.getEncodedLength());
-   return constraints;
- }
+    private @Nullable RowConstraints selectConstraints() {
+        Table table = layout.table();
+        if (table.constraints().isEmpty()) {
+            return null;
+        }
+        Set<Integer> columnIds = Stream.concat(
+                        updates.stream().map(update -> update.target().column()),
+                        table.columns().stream().filter(column -> jsonColumns != null || column.isPrimaryKey()))
+                .map(Column::id)
+                .collect(Collectors.toSet());
+        // The error of a decrement tells whether the counter was below it.
+        if (layout.hasCounters()
+                && updates.stream()
+                        .anyMatch(update ->
+                                !table.getConstraints(update.target().column()).isEmpty())) {
+            compiler.getSchema().addRevealedTable(table);
+        }
+        RowConstraints constraints = RowConstraints.create(
+                table,
+                table.constraints().stream()
+                        .filter(constraint -> columnIds.contains(constraint.columnId())
+                                || constraint.rules().contains(CheckRule.NOT_NULL))
+                        .toList());
+        compiler.getSchema().addDerivedBytes(constraints == null ? 0 : constraints.getEncodedLength());
+        return constraints;
+    }
 
- private WhereClause compileInsert(DataStatement.Insert insert) {
+    private WhereClause compileInsert(DataStatement.Insert insert) {
         if (insert.columns().size() != insert.values().size()) {
             throw invalid("Unmatched column names/values");
         }

@@ -80,7 +80,9 @@ final class ProgramGenerator {
                 random.nextInt(5) == 0,
                 new ReadCommand(spans),
                 null,
-                null, null, null);
+                null,
+                null,
+                null);
     }
 
     private Mutation generateMutation() {

@@ -1,7 +1,6 @@
 package io.rondo.cql.differential;
 
 import io.rondo.cql.differential.Endpoint.Observation;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -18,7 +17,6 @@ final class KnownDifferences {
             "A TTL must be|Invalid null value|with an empty collection|divides by zero|Invalid unset value");
     private static final Pattern STATIC_CONTAINS_FILTER =
             Pattern.compile("( FROM .* (s\\d) CONTAINS (KEY )?(.*?)) (GROUP|ORDER|PER|LIMIT|ALLOW) ");
-    private static final Pattern REGULAR_VALUE = Pattern.compile("\\b[cv]\\d");
 
     private KnownDifferences() {}
 
@@ -102,9 +100,7 @@ final class KnownDifferences {
         if (cassandra.isNotApplied() && INVALID_VALUE.matcher(rondo.message()).find()) {
             return Optional.of("Rondo validates values before conditions");
         }
-        if (cassandra.isNotApplied() && rondo.isNotApplied() && hasOnlyStaticConditions(cql)) {
-            return Optional.of("a failed static condition shows no other row");
-        }
+
         return Optional.empty();
     }
 
@@ -131,14 +127,5 @@ final class KnownDifferences {
         return observation.rows().stream()
                 .map(row -> row.replaceAll("\"\\w+\\[[^\"]*f[01]: [^\"]*\":", ""))
                 .toList();
-    }
-
-    /** Whether a conditional statement of {@code cql} tests only static columns, or the static row's existence. */
-    private static boolean hasOnlyStaticConditions(String cql) {
-        return Arrays.stream(cql.split(";"))
-                .filter(part -> part.contains(" IF "))
-                .allMatch(part -> !REGULAR_VALUE
-                        .matcher(part.contains("EXISTS") ? part : part.substring(part.indexOf(" IF ")))
-                        .find());
     }
 }

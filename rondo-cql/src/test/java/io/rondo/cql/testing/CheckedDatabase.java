@@ -326,14 +326,19 @@ public final class CheckedDatabase implements Database, Clock {
 
         @Override
         public Page scanOnDemand(Span span) {
- assertThat(command.getReads()).as("a declared read contains the span").anyMatch(read -> Keys.ORDER.compare(read.start(), span.start()) <= 0 && Keys.ORDER.compare(getEnd(span), getEnd(read)) <= 0);
- return span.readFrom(rows);
- }
+            assertThat(command.getReads())
+                    .as("a declared read contains the span")
+                    .anyMatch(read -> Keys.ORDER.compare(read.start(), span.start()) <= 0
+                            && Keys.ORDER.compare(getEnd(span), getEnd(read)) <= 0);
+            return span.readFrom(rows);
+        }
 
- private static byte[] getEnd(Span span) { return span.end() == null ? Keys.getSuccessor(span.start()) : span.end(); }
+        private static byte[] getEnd(Span span) {
+            return span.end() == null ? Keys.getSuccessor(span.start()) : span.end();
+        }
 
- @Override
- public long getLossMicros(long token) {
+        @Override
+        public long getLossMicros(long token) {
             return lossMicros;
         }
 
