@@ -73,4 +73,6 @@ versions are measured against it.
 - [One feature level, and one earlier release](feature-level.md)
 - [Resends after a schema change](resends-after-schema-changes.md)
 - [Expensive requests](expensive-requests.md)
+- [Snapshots of a large partition](partition-snapshots.md)
+- [CHECK constraints and RETURNING](constraints.md)
 - [Trades, drops, batches and large values](other-workloads.md)
