@@ -87,6 +87,21 @@ final class RecordedRequest {
         });
     }
 
+    /** Reads the keyspace {@code copyName}, and records that as a read of the original in the given interval. */
+    void readCopy(int node, String copyName, long startMicros, long endMicros) {
+        Answer answer = parseRows(
+                call.parser(),
+                context.connection().executeAt(node, context.keyspace().bindToCopy(call.statement(), copyName)));
+        attempts.add(new Attempt(
+                Attempt.Type.RESTORE,
+                Attempt.ANY_NODE,
+                startMicros,
+                endMicros,
+                answer.result(),
+                answer.observed(),
+                answer.error()));
+    }
+
     Result queryStatus(int node, RandomGenerator random) {
         BoundStatement query = context.keyspace()
                 .bindStatusQuery(call, requireNonNull(write).id().requestId(), random);

@@ -118,6 +118,20 @@ public final class Recorder {
         retryUntilFinal(reads, deadlineMicros);
     }
 
+    public Keyspace getKeyspace() {
+        return context.keyspace();
+    }
+
+    /** Reads every partition of the keyspace {@code copyName}, which must equal the original at some time in the given interval. */
+    public void readCopy(String copyName, long startMicros, long endMicros) {
+        int node = context.connection().getMembers().iterator().next();
+        for (Workload workload : workloads) {
+            for (Call call : workload.createFinalReads()) {
+                addRequest(call, Request.Phase.FINAL, false).readCopy(node, copyName, startMicros, endMicros);
+            }
+        }
+    }
+
     /** The requests that have been attempted. */
     public List<Request> listRequests() {
         return requests.stream()

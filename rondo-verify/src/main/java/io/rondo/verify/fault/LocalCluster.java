@@ -115,6 +115,18 @@ public final class LocalCluster implements AutoCloseable {
                 .strip());
     }
 
+    /** Runs a {@code rondo} command that takes {@code --host}. */
+    void runAtNode(int node, List<String> arguments) throws IOException {
+        List<String> words = new ArrayList<>(arguments);
+        words.addAll(List.of("--host", getHost(node)));
+        appendToLog("started: " + String.join(" ", words));
+        runner.runCommand(words);
+    }
+
+    Path getDirectory() {
+        return directory;
+    }
+
     /** The nodes that belong to the cluster, joining and leaving ones included. */
     public Map<Integer, InetSocketAddress> getMembers() {
         return members;

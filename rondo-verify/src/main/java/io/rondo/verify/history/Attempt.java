@@ -27,6 +27,8 @@ public record Attempt(
         DRIVER,
         /** The statement, through the client library. */
         LIBRARY,
+        /** A read of restored tables. Its interval is the restored time, widened by the error of the clocks. */
+        RESTORE,
         /** A status query for the request ID, through the stock driver. */
         STATUS
     }

@@ -5,6 +5,7 @@ import io.rondo.verify.client.Connection;
 import io.rondo.verify.client.Recorder;
 import io.rondo.verify.fault.FaultAction;
 import io.rondo.verify.fault.FaultInjector;
+import io.rondo.verify.fault.LocalArchive;
 import io.rondo.verify.fault.LocalCluster;
 import io.rondo.verify.history.History;
 import io.rondo.verify.history.Request;
@@ -44,6 +45,11 @@ public record Run(Scenario scenario, long seed, Duration duration, int stepsPerS
             Recorder recorder = new Recorder(connection, timeline, scenario.workloads(), random.split());
             runLoad(recorder, timeline, Request.Phase.SETUP, WARM_UP);
 
+            LocalArchive archive = new LocalArchive(cluster);
+            if (scenario.hasArchive()) {
+                archive.startArchive();
+            }
+            long startMicros = timeline.getMicros();
             long endMicros = getEndMicros(timeline, duration);
             List<Future<?>> sequences = new ArrayList<>();
             for (List<FaultAction> actions : scenario.faultSequences()) {
@@ -54,8 +60,12 @@ public record Run(Scenario scenario, long seed, Duration duration, int stepsPerS
             recorder.runLoad(
                     Request.Phase.LOAD, stepsPerSecond, () -> sequences.stream().allMatch(Future::isDone));
             Tasks.awaitAll(sequences);
+            long loadEndMicros = timeline.getMicros();
             recorder.auditCluster();
             injector.checkCluster();
+            if (scenario.hasArchive()) {
+                new RestoreAudit(archive, recorder, timeline).recordRestores(startMicros, loadEndMicros, random);
+            }
 
             List<Request> requests = recorder.listRequests();
             return new History(

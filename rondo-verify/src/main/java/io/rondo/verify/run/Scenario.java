@@ -4,6 +4,7 @@ import io.rondo.verify.fault.AddressFaults;
 import io.rondo.verify.fault.ClockFaults;
 import io.rondo.verify.fault.DiskFaults;
 import io.rondo.verify.fault.FaultAction;
+import io.rondo.verify.fault.LocalArchive;
 import io.rondo.verify.fault.NetworkFaults;
 import io.rondo.verify.fault.OldDiskFaults;
 import io.rondo.verify.fault.ProcessFaults;
@@ -94,6 +95,12 @@ public record Scenario(
     /** Leaves a returning replica no journal to catch up from. */
     private static final List<String> SHORT_JOURNAL = List.of("--set=history_bytes=0", "--set=checkpoint_bytes=64KiB");
 
+    private static final List<FaultAction> STORE_AND_SCHEMA =
+            List.of(LocalArchive::interruptStore, LocalArchive::changeSchema);
+
+    /** No fault moves all clocks, because a restore takes its time from those. */
+    private static final List<FaultAction> MINORITY_CLOCKS = List.of(ClockFaults::offsetClocks);
+
     public static final List<Scenario> ALL = List.of(
             createFixed("kill", 3, GENERAL, List.of(KILLS)),
             createFixed("restart", 3, GENERAL, List.of(List.of(ProcessFaults::restartNodeGracefully))),
@@ -121,6 +128,14 @@ public record Scenario(
             createFixed("mixed", 3, WITH_EXPIRY, List.of(PROCESS, NETWORK, CLOCKS)),
             createFixed("trade", 5, TRADES, List.of(PROCESS, NETWORK, CLOCKS)),
             createFixed("drop", 4, DROPS, List.of(concat(PROCESS, NETWORK))),
+            createFixed("archive", 3, TRADES, List.of(PROCESS, NETWORK, MINORITY_CLOCKS, STORE_AND_SCHEMA)),
+            new Scenario(
+                    "archive-ring",
+                    4,
+                    TRADES,
+                    List.of(List.of(RingFaults::resizeRing), OUTAGES, STORE_AND_SCHEMA),
+                    true,
+                    List.of()),
             new Scenario("resize", 4, GENERAL, List.of(List.of(RingFaults::resizeRing)), true, List.of()),
             new Scenario("ring", 4, GENERAL, List.of(RING, PROCESS, NETWORK, CLOCKS), true, List.of()),
             new Scenario(
@@ -128,6 +143,11 @@ public record Scenario(
 
     public static Optional<Scenario> findByName(String name) {
         return ALL.stream().filter(scenario -> scenario.name().equals(name)).findAny();
+    }
+
+    /** Whether the run starts an archive, and restores from it at the end. */
+    public boolean hasArchive() {
+        return faultSequences.contains(STORE_AND_SCHEMA);
     }
 
     /** The same nodes, settings and load, with a rolling upgrade instead of the faults. */

@@ -39,6 +39,25 @@ public final class Keyspace {
         statusByTransactionId = prepareStatement("SELECT status FROM system.transactions WHERE id = ?");
     }
 
+    public String getName() {
+        return name;
+    }
+
+    public Set<String> getTableNames() {
+        return statusByTable.keySet();
+    }
+
+    /** Binds the text and values of {@code statement} to the equal tables of the keyspace {@code copyName}. */
+    public BoundStatement bindToCopy(BoundStatement statement, String copyName) {
+        BoundStatement copy = prepareStatement(
+                        statement.getPreparedStatement().getQuery().replace(name, copyName))
+                .bind();
+        for (int index = 0; index < statement.size(); index++) {
+            copy = copy.setBytesUnsafe(index, statement.getBytesUnsafe(index));
+        }
+        return copy;
+    }
+
     /** A number that no other request or partition of the run has, so that workloads share no token. */
     public long allocateId() {
         return lastId.incrementAndGet();
