@@ -8,7 +8,7 @@
   </parent>
 
   <artifactId>rondo-simulator</artifactId>
-  <description>Seeded simulation of the production protocol, journal and membership code.</description>
+  <description>Seeded simulation of the production request path, protocol, journal and membership code.</description>
 
   <dependencies>
     <dependency>
@@ -30,6 +30,10 @@
     <dependency>
       <groupId>io.rondo</groupId>
       <artifactId>rondo-membership</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.rondo</groupId>
+      <artifactId>rondo-server</artifactId>
     </dependency>
     <dependency>
       <groupId>com.google.errorprone</groupId>

@@ -47,6 +47,11 @@ final class SimulateCommand implements Callable<Integer> {
             description = "Write an archive during the faults, and compare it with the serial order.")
     private boolean hasArchive;
 
+    @Option(
+            names = "--drivers",
+            description = "Send frames from models of the four stock drivers, and break their connections.")
+    private boolean hasDrivers;
+
     @Option(names = "--trace", description = "Print every message, fault and decision of one --seed.")
     private boolean isTracing;
 
@@ -61,6 +66,9 @@ final class SimulateCommand implements Callable<Integer> {
         if ((seedCount != null && seedCount < 1) || threadCount < 1 || maxFailureCount < 1) {
             throw new ParameterException(spec.commandLine(), "--seeds, --threads and --max-failures must be positive");
         }
+        if (hasDrivers && (hasCql || hasClockSteps || hasArchive)) {
+            throw new ParameterException(spec.commandLine(), "--drivers excludes --cql, --clock-steps and --archive");
+        }
         if (seed != null && seedCount == null) {
             return replaySeed(seed);
         }
@@ -74,7 +82,7 @@ final class SimulateCommand implements Callable<Integer> {
         PrintWriter output = spec.commandLine().getOut();
         Simulation.Result result = Simulation.runSeed(
                 replayedSeed,
-                new Simulation.Mode(hasRingChanges || hasClockSteps, hasCql, hasClockSteps, hasArchive),
+                new Simulation.Mode(hasRingChanges || hasClockSteps, hasCql, hasClockSteps, hasArchive, hasDrivers),
                 isTracing ? output::println : null);
         Violation violation = result.violation();
         if (violation != null) {
@@ -96,7 +104,7 @@ final class SimulateCommand implements Callable<Integer> {
         Campaign campaign = Campaign.run(
                 firstSeed,
                 count,
-                new Simulation.Mode(hasRingChanges || hasClockSteps, hasCql, hasClockSteps, hasArchive),
+                new Simulation.Mode(hasRingChanges || hasClockSteps, hasCql, hasClockSteps, hasArchive, hasDrivers),
                 threadCount,
                 maxFailureCount);
         campaign.getEventCounts().forEach((name, eventCount) -> output.printf("%-32s %,15d%n", name, eventCount));

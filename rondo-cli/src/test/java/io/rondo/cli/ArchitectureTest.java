@@ -43,7 +43,7 @@ class ArchitectureTest {
             Map.entry("cql", List.of("protocol")),
             Map.entry("membership", List.of("protocol")),
             Map.entry("server", List.of("protocol", "storage", "archive", "cql", "membership")),
-            Map.entry("simulator", List.of("protocol", "storage", "archive", "cql", "membership")),
+            Map.entry("simulator", List.of("protocol", "storage", "archive", "cql", "membership", "server")),
             Map.entry("plugin", List.of()),
             Map.entry("client", List.of("plugin")),
             Map.entry("workload", List.of("plugin", "client")),

@@ -2,6 +2,7 @@ package io.rondo.simulator;
 
 import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.host.Event;
+import io.rondo.simulator.application.DriverWorkload;
 import io.rondo.simulator.archive.ArchiveEvent;
 import io.rondo.simulator.core.Violation;
 import io.rondo.simulator.cql.CqlEvent;
@@ -42,6 +43,10 @@ public final class Campaign {
 
     private Campaign(Simulation.Mode mode, int maxFailureCount) {
         this.maxFailureCount = maxFailureCount;
+        if (mode.hasDrivers()) {
+            DriverWorkload.getRequiredEvents().forEach(event -> eventCounts.put(event.name(), 0L));
+            return;
+        }
         Stream<Enum<?>> requiredEvents = mode.hasCql()
                 ? Stream.of(CqlEvent.values())
                 : Stream.of(Event.values(), ADMISSION_LIMITS, Fault.values(), RingEvent.values())
@@ -104,7 +109,12 @@ public final class Campaign {
         seedCount++;
         operationCount += result.operationCount();
         messageCount += result.messageCount();
-        result.eventCounts().forEach((name, count) -> eventCounts.merge(name, count, Long::sum));
+        result.eventCounts().forEach((name, count) -> {
+            // An entry of 0 would count as a missed event.
+            if (count > 0) {
+                eventCounts.merge(name, count, Long::sum);
+            }
+        });
         if (result.violation() != null) {
             violationsBySeed.put(result.seed(), result.violation());
         }

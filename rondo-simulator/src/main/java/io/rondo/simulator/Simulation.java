@@ -1,5 +1,6 @@
 package io.rondo.simulator;
 
+import io.rondo.simulator.application.DriverWorkload;
 import io.rondo.simulator.archive.SimulatedArchive;
 import io.rondo.simulator.check.ProtocolChecker;
 import io.rondo.simulator.cluster.Cluster;
@@ -17,6 +18,7 @@ import io.rondo.simulator.ring.RingChanger;
 import io.rondo.simulator.ring.StaticRing;
 import io.rondo.simulator.run.Clients;
 import io.rondo.simulator.run.ClockCheck;
+import io.rondo.simulator.run.Fault;
 import io.rondo.simulator.run.FaultInjector;
 import io.rondo.simulator.run.FinalChecks;
 import io.rondo.simulator.workload.History;
@@ -36,8 +38,18 @@ public final class Simulation {
      * @param hasCql the {@link CqlWorkload}, in place of commands whose whole history is checked
      * @param hasClockSteps with {@code hasRingChanges}: an uncounted outage before the faults, and steps of cluster time among them
      * @param hasArchive a {@link SimulatedArchive} that runs during the faults
+     * @param hasDrivers the {@link DriverWorkload}, in place of any other. It always runs membership.
      */
-    public record Mode(boolean hasRingChanges, boolean hasCql, boolean hasClockSteps, boolean hasArchive) {
+    public record Mode(
+            boolean hasRingChanges, boolean hasCql, boolean hasClockSteps, boolean hasArchive, boolean hasDrivers) {
+        public static Mode ofDrivers(boolean hasRingChanges) {
+            return new Mode(hasRingChanges, false, false, false, true);
+        }
+
+        public Mode(boolean hasRingChanges, boolean hasCql, boolean hasClockSteps, boolean hasArchive) {
+            this(hasRingChanges, hasCql, hasClockSteps, hasArchive, false);
+        }
+
         public Mode(boolean hasRingChanges, boolean hasCql, boolean hasClockSteps) {
             this(hasRingChanges, hasCql, hasClockSteps, false);
         }
@@ -65,6 +77,7 @@ public final class Simulation {
     private final Cluster cluster;
     private final Clients clients;
     private final @Nullable CqlWorkload cql;
+    private final @Nullable DriverWorkload drivers;
     private final @Nullable SimulatedArchive archive;
     private final FinalChecks finalChecks;
     private final boolean hasClockSteps;
@@ -80,13 +93,18 @@ public final class Simulation {
         if (mode.hasCql()) {
             parameters = parameters.withTokens(CqlWorkload.getTokens(parameters.ranges()));
         }
+        if (mode.hasDrivers()) {
+            parameters = DriverWorkload.createParameters(random);
+        }
         this.environment = Environment.create(parameters, random, traceOutput);
         ProtocolChecker checker = new ProtocolChecker(parameters.ranges(), environment.trace());
-        ControlPlane controlPlane =
-                mode.hasRingChanges() ? new MembershipRing(environment) : StaticRing.createRandom(parameters, random);
+        ControlPlane controlPlane = mode.hasRingChanges() || mode.hasDrivers()
+                ? new MembershipRing(environment)
+                : StaticRing.createRandom(parameters, random);
         this.cluster = new Cluster(environment, controlPlane, checker);
         this.clients = new Clients(cluster, new History());
         this.cql = mode.hasCql() ? new CqlWorkload(cluster, mode.hasRingChanges()) : null;
+        this.drivers = mode.hasDrivers() ? new DriverWorkload(cluster, (MembershipRing) controlPlane) : null;
         this.archive = mode.hasArchive() ? new SimulatedArchive(cluster, checker) : null;
         this.finalChecks = new FinalChecks(cluster, clients, checker);
     }
@@ -96,7 +114,7 @@ public final class Simulation {
         Simulation simulation = new Simulation(seed, mode, traceOutput);
         Violation violation = null;
         try {
-            simulation.runPhases();
+            simulation.runPhases(mode);
         } catch (Violation caught) {
             violation = caught;
         } catch (RuntimeException | AssertionError | StackOverflowError exception) {
@@ -106,14 +124,20 @@ public final class Simulation {
                 seed,
                 violation,
                 simulation.cluster.getEventCounts(),
-                simulation.cql != null
-                        ? simulation.cql.getStatementCount()
-                        : simulation.clients.getHistory().getOperations().size(),
+                simulation.drivers != null
+                        ? simulation.drivers.getRequestCount()
+                        : simulation.cql != null
+                                ? simulation.cql.getStatementCount()
+                                : simulation
+                                        .clients
+                                        .getHistory()
+                                        .getOperations()
+                                        .size(),
                 simulation.cluster.getMessageCount(),
                 simulation.cluster.getMessageDigest());
     }
 
-    private void runPhases() {
+    private void runPhases(Mode mode) {
         Parameters parameters = environment.parameters();
         environment.trace().log("run", "has", parameters);
         List<Machine> machines = Stream.generate(cluster::addMachine)
@@ -126,6 +150,10 @@ public final class Simulation {
         boolean hasLostNode = false;
         if (cluster.getControlPlane() instanceof MembershipRing ring) {
             ring.initialize(cluster);
+            if (drivers != null) {
+                runDrivers(drivers, ring, mode.hasRingChanges());
+                return;
+            }
             startArchive();
             long durationMicros = parameters.getRoundMicros() * random.nextLogUniform(500, 3_000);
             if (hasClockSteps) {
@@ -165,6 +193,28 @@ public final class Simulation {
             ClockCheck.checkAvailability(cluster, clients);
             finalChecks.checkHealedCluster();
         }
+    }
+
+    private void runDrivers(DriverWorkload workload, MembershipRing ring, boolean hasRingChanges) {
+        workload.runWithoutFaults((int) random.nextLogUniform(50, 500));
+        long durationMicros = random.nextLogUniform(2_000_000, 15_000_000);
+        RingChanger changer = new RingChanger(cluster, ring, random.nextInt(1, 6), durationMicros);
+        FaultInjector faults =
+                new FaultInjector(cluster, (int) random.nextLogUniform(2, 30), durationMicros, changer::hasLostNode);
+        // Its fence would belong to no schema. TRUNCATE raises real ones.
+        faults.replaceFault(Fault.SCHEMA_CHANGE, Fault.PAUSE);
+        workload.start((int) random.nextLogUniform(200, 1_500), durationMicros);
+        if (hasRingChanges) {
+            changer.start();
+        }
+        // Faults of the nodes leave many outcomes unknown, which can hide a copy.
+        if (random.nextChance(0.6)) {
+            faults.start();
+        }
+        environment.queue().runFor(durationMicros);
+        faults.stop();
+        changer.stop();
+        workload.checkHealedCluster();
     }
 
     private void startArchive() {

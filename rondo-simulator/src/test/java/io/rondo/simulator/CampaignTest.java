@@ -46,6 +46,13 @@ class CampaignTest {
                         Stream.of(ArchiveEvent.values()).map(Enum::name).toList());
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void driversKeepEveryPromise(boolean hasRingChanges) {
+        assertSuccess(Campaign.run(
+                1, Long.getLong("rondo.seeds", 40), Simulation.Mode.ofDrivers(hasRingChanges), THREAD_COUNT, 1));
+    }
+
     @Test
     void clockStepsShortenNoTtl() {
         assertThat(Campaign.run(

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SimulationTest {
     @ParameterizedTest
@@ -26,6 +27,13 @@ class SimulationTest {
                         .anyMatch(nextSeed ->
                                 checkReplay(nextSeed, mode).stream().anyMatch(line -> line.contains("PreAccept{"))))
                 .isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void seedOfDriversReplaysExactly(long seed) {
+        assertThat(checkReplay(seed, Simulation.Mode.ofDrivers(false)))
+                .anyMatch(line -> line.contains("receives stream"));
     }
 
     /** Returns the trace. */

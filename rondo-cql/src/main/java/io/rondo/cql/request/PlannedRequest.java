@@ -13,7 +13,7 @@ sealed interface PlannedRequest permits PlannedStatement, PlannedBatch, PlannedL
 
     long getSchemaVersion();
 
-    /** @param hasRequestId whether the custom payload has an ID that the request must use */
+    /** The grants can depend on {@code hasRequestId}: whether the custom payload has an ID that the request must use. */
     List<Grant> getRequiredGrants(boolean hasRequestId);
 
     ResultMetadata.Cache getMetadataCache();

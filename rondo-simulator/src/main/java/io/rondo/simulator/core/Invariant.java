@@ -45,6 +45,14 @@ public enum Invariant {
     EXACTLY_ONCE,
     /** All answers about a request ID agree with each other and with the rows, and a reported status stays known. */
     FINAL_STATUS,
+    /** No copy that a driver sends of an acknowledged write undoes a later one. */
+    NO_LATE_COPY,
+    /** A counter update, an append or a conditional write is applied at most once, however often its driver sends it. */
+    SINGLE_APPLICATION,
+    /** A conditional write that was applied is not reported as lost. */
+    CAS_RESULT,
+    /** Without a fault, no valid request of a driver fails. */
+    NO_ERROR_WITHOUT_FAULT,
     /** A cell is present until its TTL has passed, disappears soon afterwards, and never returns. */
     EXPIRY,
     /** Once all clocks are right, a request with a new ID is applied. */

@@ -77,6 +77,10 @@ public record Parameters(
     }
 
     public Parameters withTokens(List<Long> newTokens) {
+        return withTokensAndSettings(newTokens, settings);
+    }
+
+    public Parameters withTokensAndSettings(List<Long> newTokens, Settings newSettings) {
         return new Parameters(
                 nodeCount,
                 replicationFactor,
@@ -88,7 +92,7 @@ public record Parameters(
                 flushIntervalMicros,
                 delayedReadShare,
                 segmentBytes,
-                settings);
+                newSettings);
     }
 
     /** The duration of a commit on the fast path, and the unit of every other duration in a run. */

@@ -16,6 +16,8 @@ import io.rondo.protocol.api.Command;
 import io.rondo.protocol.api.Database;
 import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.api.ReadResult;
+import io.rondo.protocol.api.WriteOrigin;
+import io.rondo.protocol.api.WriteOrigin.ResponseStatus;
 import io.rondo.protocol.ring.RangeStatus;
 import io.rondo.protocol.row.Span;
 import io.rondo.simulator.cluster.EngineLoop;
@@ -29,12 +31,14 @@ import io.rondo.simulator.core.Trace;
 import io.rondo.simulator.cql.CqlWorkload;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the production {@link Membership} of one process, and connects it to the process's engines. */
-final class MembershipNode implements MembershipListener, SystemClock, FileStore, Database {
+public final class MembershipNode implements MembershipListener, SystemClock, FileStore, Database {
     /** The payload of a membership packet. */
     private record ControlMessage(byte[] bytes) {}
 
@@ -47,6 +51,8 @@ final class MembershipNode implements MembershipListener, SystemClock, FileStore
     private final TaskLoop thread;
     private final Membership membership;
     private final List<Address> seeds;
+    private Function<WriteOrigin, CompletableFuture<ResponseStatus>> responseStatusSource =
+            _ -> CompletableFuture.completedFuture(ResponseStatus.SENT);
     private @Nullable DiskCheck diskCheck;
     private @Nullable ClockSummary tracedClock;
 
@@ -75,7 +81,21 @@ final class MembershipNode implements MembershipListener, SystemClock, FileStore
         return membership.getClock().isConfirmed() && membership.getClock().isSettled();
     }
 
-    NodeProcess getProcess() {
+    public Membership getMembership() {
+        return membership;
+    }
+
+    /** Sets what answers the peers that ask about a response of this node to a client. */
+    public void setResponseStatusSource(Function<WriteOrigin, CompletableFuture<ResponseStatus>> source) {
+        responseStatusSource = source;
+    }
+
+    @Override
+    public void fetchResponseStatus(WriteOrigin origin, Consumer<ResponseStatus> callback) {
+        var _ = responseStatusSource.apply(origin).thenAcceptAsync(callback, thread::execute);
+    }
+
+    public NodeProcess getProcess() {
         return process;
     }
 
@@ -97,7 +117,7 @@ final class MembershipNode implements MembershipListener, SystemClock, FileStore
                         .flatMap(state -> state.nodes().stream().map(Node::getAddress)));
     }
 
-    void execute(Consumer<Membership> task) {
+    public void execute(Consumer<Membership> task) {
         thread.execute(() -> task.accept(membership));
     }
 

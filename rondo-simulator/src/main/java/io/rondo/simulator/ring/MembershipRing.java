@@ -30,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -43,11 +44,17 @@ public final class MembershipRing implements ControlPlane {
     private final Environment environment;
     private final Map<Machine, MembershipNode> nodes = new LinkedHashMap<>();
     private final Set<List<Integer>> formerHoldings = new HashSet<>();
+    private Consumer<MembershipNode> startListener = _ -> {};
     private @Nullable ClusterState state;
     private long foundingOffsetMicros;
 
     public MembershipRing(Environment environment) {
         this.environment = environment;
+    }
+
+    /** Sets the receiver of the node of each process that starts. */
+    public void setStartListener(Consumer<MembershipNode> listener) {
+        startListener = listener;
     }
 
     public static int getZone(Machine machine) {
@@ -92,9 +99,10 @@ public final class MembershipRing implements ControlPlane {
                 .toList();
         int maxLearnersPerNode =
                 environment.random().choose(List.of(1, MembershipConfig.DEFAULT_MAX_LEARNERS_PER_NODE));
-        nodes.put(
-                machine,
-                new MembershipNode(this, process, new MembershipConfig(descriptor, seeds, 0, maxLearnersPerNode)));
+        MembershipNode node =
+                new MembershipNode(this, process, new MembershipConfig(descriptor, seeds, 0, maxLearnersPerNode));
+        nodes.put(machine, node);
+        startListener.accept(node);
     }
 
     @Override

@@ -64,6 +64,10 @@ public final class FaultInjector {
                 Collections.nCopies(random.nextInt(faults.isEmpty() ? 1 : 0, 2 + faults.size() / 2), Fault.CRASH));
     }
 
+    public void replaceFault(Fault unsupported, Fault replacement) {
+        Collections.replaceAll(faults, unsupported, replacement);
+    }
+
     public void start() {
         environment.trace().log("faults", "are", faults.stream().distinct().toList());
         isRunning = true;
