@@ -8,17 +8,18 @@ import org.jspecify.annotations.Nullable;
  * Consecutive entries of a history. They are searched and extended in their encoded form, because every write does both.
  *
  * <pre>
- * chunk = newestMicros:8 endSequence:4 coordinatorCount:1 entryCount:1 coordinator:7* entry:6*   oldest entry first
+ * chunk = newestMicros:8 endSequence:4 coordinatorCount:1 entryCount:1 hasApplied:1 coordinator:7* entry:6*   oldest entry first
  * entry = fingerprint:34 isApplied:1 coordinatorIndex:5 tick:8                                  in bits
  * </pre>
  */
 final class Chunks {
-    static final int MAX_ENTRY_COUNT = 30;
+    static final int MAX_ENTRY_COUNT = 29;
 
     private static final int SEQUENCE_OFFSET = Long.BYTES;
     private static final int COORDINATOR_COUNT_OFFSET = SEQUENCE_OFFSET + Integer.BYTES;
     private static final int ENTRY_COUNT_OFFSET = COORDINATOR_COUNT_OFFSET + 1;
-    private static final int HEADER_LENGTH = ENTRY_COUNT_OFFSET + 1;
+    private static final int HAS_APPLIED_OFFSET = ENTRY_COUNT_OFFSET + 1;
+    private static final int HEADER_LENGTH = HAS_APPLIED_OFFSET + 1;
     private static final int ENTRY_LENGTH = 6;
 
     /** A tick is 524 ms, so the entries of one chunk may span 133 s. */
@@ -45,19 +46,29 @@ final class Chunks {
         return bytes[chunkOffset + ENTRY_COUNT_OFFSET];
     }
 
+    /** False if the chunk has only failed conditions. */
+    static boolean mayHaveAppliedEntry(byte[] bytes, int chunkOffset) {
+        return bytes[chunkOffset + HAS_APPLIED_OFFSET] != 0;
+    }
+
     static int getEndOffset(byte[] bytes, int chunkOffset) {
         return getEntryOffset(bytes, chunkOffset, getEntryCount(bytes, chunkOffset));
     }
 
-    /** The newest entry with {@code fingerprint}, among the applied ones if {@code mustBeApplied}. */
-    static @Nullable HistoryEntry findEntry(byte[] bytes, int chunkOffset, long fingerprint, boolean mustBeApplied) {
+    /** The newest entry before {@code endSequence} with {@code fingerprint}, among the applied ones if {@code mustBeApplied}. */
+    static @Nullable HistoryEntry findEntry(
+            byte[] bytes, int chunkOffset, long fingerprint, boolean mustBeApplied, int endSequence) {
+        if (mustBeApplied && !mayHaveAppliedEntry(bytes, chunkOffset)) {
+            return null;
+        }
         int firstOffset = getEntryOffset(bytes, chunkOffset, 0);
         int entryCount = getEntryCount(bytes, chunkOffset);
-        for (int index = entryCount - 1; index >= 0; index--) {
+        int firstSequence = getEndSequence(bytes, chunkOffset) - entryCount;
+        for (int index = Math.min(entryCount, endSequence - firstSequence) - 1; index >= 0; index--) {
             long entry = getUnsigned(bytes, firstOffset + index * ENTRY_LENGTH, ENTRY_LENGTH);
             if (entry >>> FINGERPRINT_SHIFT == fingerprint && (!mustBeApplied || (entry & APPLIED_FLAG) != 0)) {
                 return new HistoryEntry(
-                        getEndSequence(bytes, chunkOffset) - entryCount + index,
+                        firstSequence + index,
                         getEntryMicros(bytes, chunkOffset, index),
                         CoordinatorId.decode(getCoordinator(
                                 bytes, chunkOffset, (int) (entry >>> COORDINATOR_SHIFT) & COORDINATOR_MASK)),
@@ -91,7 +102,8 @@ final class Chunks {
         writer.writeLong(nowMicros)
                 .writeInt(getEndSequence(bytes, 0) + 1)
                 .writeByte(newCoordinatorCount)
-                .writeByte(entryCount - droppedCount + 1);
+                .writeByte(entryCount - droppedCount + 1)
+                .writeBoolean(isApplied || (droppedCount < entryCount && mayHaveAppliedEntry(bytes, 0)));
         for (int index = 0; index < newCoordinatorCount; index++) {
             writer.writeFixed(
                     index == coordinatorIndex ? coordinator.encode() : getCoordinator(bytes, 0, index),

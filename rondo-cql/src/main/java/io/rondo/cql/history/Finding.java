@@ -15,8 +15,9 @@ public sealed interface Finding {
     /** The conditions of the write held, and it is the entry {@code sequence} of the history. */
     record ConditionHeld(int sequence, byte[] result) implements Finding {}
 
-    /** A condition failed, after those of the equal write {@code winner} held. */
-    record ConditionFailed(HistoryEntry winner, long commitMicros, byte[] result) implements Finding {}
+    /** A condition failed, after those of the equal write {@code winner} held. With {@code isOnlyWinner}, those of no other equal write did. */
+    record ConditionFailed(HistoryEntry winner, boolean isOnlyWinner, long commitMicros, byte[] result)
+            implements Finding {}
 
     /**
      * The write has not run.
@@ -47,7 +48,9 @@ public sealed interface Finding {
         ByteReader reader = new ByteReader(result);
         return switch (reader.readByte() - FIRST_TAG) {
             case 0 -> new ConditionHeld(reader.readInt(), reader.readBytes());
-            case 1 -> new ConditionFailed(HistoryEntry.read(reader), reader.readLong(), reader.readBytes());
+            case 1 ->
+                new ConditionFailed(
+                        HistoryEntry.read(reader), reader.readBoolean(), reader.readLong(), reader.readBytes());
             case 2 ->
                 new Suspected(
                         reader.readVarint(),
@@ -68,7 +71,9 @@ public sealed interface Finding {
                 writer.writeByte(FIRST_TAG).writeInt(held.sequence).writeBytes(held.result);
             case ConditionFailed failed -> {
                 failed.winner.write(writer.writeByte(FIRST_TAG + 1));
-                writer.writeLong(failed.commitMicros).writeBytes(failed.result);
+                writer.writeBoolean(failed.isOnlyWinner)
+                        .writeLong(failed.commitMicros)
+                        .writeBytes(failed.result);
             }
             case Suspected suspected ->
                 writer.writeByte(FIRST_TAG + 2)

@@ -13,21 +13,24 @@ import java.util.List;
  *     While it lasts, nothing has overtaken the retry.
  * @param hasClockTimestamp whether the driver timestamp is known to come from the client's clock, and not from the application
  * @param readsDeletedRows whether the command also reads the rows that it deletes
+ * @param countsWinners whether the coordinator needs {@link Finding.ConditionFailed#isOnlyWinner}
  */
 public record Waiver(
         int suspicions,
         List<CoordinatorId> clearedCoordinators,
         int challengedState,
         boolean hasClockTimestamp,
-        boolean readsDeletedRows) {
+        boolean readsDeletedRows,
+        boolean countsWinners) {
     /** The write always runs, and is only recorded. */
-    public static final Waiver COMPLETE = new Waiver(Suspicion.ALL, List.of(), Finding.NO_STATE, false, false);
+    public static final Waiver COMPLETE = new Waiver(Suspicion.ALL, List.of(), Finding.NO_STATE, false, false, false);
 
     static Waiver read(ByteReader reader) {
         return new Waiver(
                 reader.readVarint(),
                 reader.readList(input -> CoordinatorId.decode(input.readVarlong())),
                 reader.readVarint(),
+                reader.readBoolean(),
                 reader.readBoolean(),
                 reader.readBoolean());
     }
@@ -37,6 +40,7 @@ public record Waiver(
                 .writeList(clearedCoordinators, (output, coordinator) -> output.writeVarint(coordinator.encode()))
                 .writeVarint(challengedState)
                 .writeBoolean(hasClockTimestamp)
-                .writeBoolean(readsDeletedRows);
+                .writeBoolean(readsDeletedRows)
+                .writeBoolean(countsWinners);
     }
 }

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * small <i>head</i>, and a full chunk moves from there to the <i>tail</i>.
  *
  * <pre>
- * head = chunk forgottenMicros:8 markCount:1 mark* padding
+ * head = chunk forgottenMillis:6 forgottenAppliedMillis:6 markCount:1 mark* padding
  * tail = chunk*                                             newest first
  * </pre>
  */
@@ -40,12 +40,13 @@ public final class WriteHistory {
     /** The tail keeps so many chunks for {@link #RECENT_MICROS}. */
     private static final int RECENT_CHUNK_COUNT = 34;
 
-    static final int MAX_ENTRY_COUNT = (RECENT_CHUNK_COUNT + 1) * Chunks.MAX_ENTRY_COUNT;
+    static final int MAX_ENTRY_COUNT = (RECENT_CHUNK_COUNT + RETAINED_CHUNK_COUNT + 1) * Chunks.MAX_ENTRY_COUNT;
 
     private static final int MAX_MARK_COUNT = 8;
+    private static final int MILLIS_LENGTH = 6;
 
     /** The row cache overwrites a value of equal length in place, and otherwise copies all rows of the token. */
-    private static final byte[] PADDING = new byte[64];
+    private static final byte[] PADDING = new byte[85];
 
     private static final byte[] EMPTY_HEAD = PADDING;
     private static final byte[] EMPTY_TAIL = {};
@@ -56,6 +57,8 @@ public final class WriteHistory {
     private final long nowMicros;
     private byte[] head;
     private byte[] tail;
+    private long forgottenMicros;
+    private long forgottenAppliedMicros;
 
     WriteHistory(Workspace workspace, byte[] headKey, byte[] tailKey, long nowMicros) {
         this.workspace = workspace;
@@ -64,6 +67,9 @@ public final class WriteHistory {
         this.nowMicros = nowMicros;
         head = loadRow(headKey, EMPTY_HEAD);
         tail = loadRow(tailKey, EMPTY_TAIL);
+        int offset = Chunks.getEndOffset(head, 0);
+        forgottenMicros = 1000 * ByteReader.getFixed(head, offset, MILLIS_LENGTH);
+        forgottenAppliedMicros = 1000 * ByteReader.getFixed(head, offset + MILLIS_LENGTH, MILLIS_LENGTH);
     }
 
     /** Whether {@code row} belongs to a history or is a receipt of release 0.6.0, and the sweep may delete it. Both start with their time. */
@@ -95,20 +101,26 @@ public final class WriteHistory {
         return Chunks.getEndSequence(head, 0);
     }
 
-    /** The time of the newest entry that has been dropped, or 0. */
-    long getForgottenMicros() {
-        return ByteReader.getFixed(head, Chunks.getEndOffset(head, 0), Long.BYTES);
+    /** The time of the newest entry that has been dropped, among the applied ones if {@code mustBeApplied}. It is 0 if none has. */
+    long getForgottenMicros(boolean mustBeApplied) {
+        return mustBeApplied ? forgottenAppliedMicros : forgottenMicros;
     }
 
-    /** The newest entry with {@code fingerprint}, among the applied ones if {@code mustBeApplied}. */
+    /** Whether one of the last few entries has {@code fingerprint}, and is recent. */
+    boolean hasRecentEntry(long fingerprint) {
+        HistoryEntry entry = Chunks.findEntry(head, 0, fingerprint, false, getNextSequence());
+        return entry != null && entry.isRecent(nowMicros);
+    }
+
+    /** The newest entry before {@code endSequence} with {@code fingerprint}, among the applied ones if {@code mustBeApplied}. */
     @Nullable
-    HistoryEntry findEntry(long fingerprint, boolean mustBeApplied) {
+    HistoryEntry findEntry(long fingerprint, boolean mustBeApplied, int endSequence) {
         if (fingerprint == WriteIdentity.NO_FINGERPRINT) {
             return null;
         }
-        HistoryEntry entry = Chunks.findEntry(head, 0, fingerprint, mustBeApplied);
+        HistoryEntry entry = Chunks.findEntry(head, 0, fingerprint, mustBeApplied, endSequence);
         for (int offset = 0; entry == null && offset < tail.length; offset = Chunks.getEndOffset(tail, offset)) {
-            entry = Chunks.findEntry(tail, offset, fingerprint, mustBeApplied);
+            entry = Chunks.findEntry(tail, offset, fingerprint, mustBeApplied, endSequence);
         }
         return entry;
     }
@@ -137,45 +149,54 @@ public final class WriteHistory {
 
     private void addEntry(long fingerprint, CoordinatorId coordinator, @Nullable RowMark mark, boolean isRepeated) {
         int entryCount = Chunks.getEntryCount(head, 0);
-        long forgottenMicros = getForgottenMicros();
         int droppedCount = 0;
         while (droppedCount < entryCount
                 && nowMicros - Chunks.getEntryMicros(head, 0, droppedCount) > RETENTION_MICROS) {
-            forgottenMicros = Chunks.getEntryMicros(head, 0, droppedCount++);
+            recordDrop(Chunks.getEntryMicros(head, 0, droppedCount++), true);
         }
         boolean wasIdle = droppedCount == entryCount;
         if (entryCount - droppedCount == Chunks.MAX_ENTRY_COUNT) {
-            forgottenMicros = Math.max(forgottenMicros, moveChunkToTail());
+            moveChunkToTail();
             droppedCount = entryCount;
         }
         ByteWriter writer = Writers.takeScratch();
         Chunks.writeExtended(writer, head, droppedCount, fingerprint, coordinator, mark != null, nowMicros);
         int maxMarkCount = isRepeated ? MAX_MARK_COUNT : wasIdle ? 1 : Math.max(1, getMarkCount());
-        writeMarks(writer.writeLong(forgottenMicros), mark, maxMarkCount);
+        writer.writeFixed(Math.ceilDiv(forgottenMicros, 1000), MILLIS_LENGTH)
+                .writeFixed(Math.ceilDiv(forgottenAppliedMicros, 1000), MILLIS_LENGTH);
+        writeMarks(writer, mark, maxMarkCount);
         while (writer.getLength() % PADDING.length != 0 || (!wasIdle && writer.getLength() < head.length)) {
             writer.writeRaw(PADDING, 0, PADDING.length - writer.getLength() % PADDING.length);
         }
         head = Writers.releaseToArray(writer);
     }
 
-    /** Returns the time of the newest entry that the tail drops, or 0. */
-    private long moveChunkToTail() {
-        int endOffset = 0;
-        for (int count = 1; count < RECENT_CHUNK_COUNT && endOffset < tail.length; count++) {
-            long ageMicros = nowMicros - Chunks.getNewestMicros(tail, endOffset);
-            if (ageMicros > (count < RETAINED_CHUNK_COUNT ? RETENTION_MICROS : RECENT_MICROS)) {
-                break;
+    /** Chunks of failed conditions are dropped first, so that the losers of a contended row do not displace its winners. */
+    private void moveChunkToTail() {
+        ByteWriter writer = Writers.takeScratch().writeRaw(head, 0, Chunks.getEndOffset(head, 0));
+        int appliedCount = 1;
+        int failedCount = 1;
+        for (int offset = 0; offset < tail.length; offset = Chunks.getEndOffset(tail, offset)) {
+            long micros = Chunks.getNewestMicros(tail, offset);
+            boolean hasApplied = Chunks.mayHaveAppliedEntry(tail, offset);
+            int count = hasApplied ? appliedCount++ : failedCount++;
+            if (nowMicros - micros <= RETENTION_MICROS
+                    && count
+                            < ((hasApplied && nowMicros - micros <= RECENT_MICROS)
+                                    ? RECENT_CHUNK_COUNT
+                                    : RETAINED_CHUNK_COUNT)) {
+                writer.writeRaw(tail, offset, Chunks.getEndOffset(tail, offset) - offset);
+            } else {
+                recordDrop(micros, hasApplied);
             }
-            endOffset = Chunks.getEndOffset(tail, endOffset);
         }
-        long droppedMicros = endOffset < tail.length ? Chunks.getNewestMicros(tail, endOffset) : 0;
-        int chunkLength = Chunks.getEndOffset(head, 0);
-        byte[] newTail = new byte[chunkLength + endOffset];
-        System.arraycopy(head, 0, newTail, 0, chunkLength);
-        System.arraycopy(tail, 0, newTail, chunkLength, endOffset);
-        tail = newTail;
+        tail = Writers.releaseToArray(writer);
         workspace.write(new Write.Put(tailKey, tail));
-        return droppedMicros;
+    }
+
+    private void recordDrop(long micros, boolean mayBeApplied) {
+        forgottenMicros = Math.max(forgottenMicros, micros);
+        forgottenAppliedMicros = Math.max(forgottenAppliedMicros, mayBeApplied ? micros : 0);
     }
 
     /** Writes {@code newMark} first, and then the newest marks of other rows. */
@@ -207,6 +228,6 @@ public final class WriteHistory {
     }
 
     private int getMarkOffset(int index) {
-        return Chunks.getEndOffset(head, 0) + Long.BYTES + 1 + index * RowMark.ENCODED_LENGTH;
+        return Chunks.getEndOffset(head, 0) + 2 * MILLIS_LENGTH + 1 + index * RowMark.ENCODED_LENGTH;
     }
 }

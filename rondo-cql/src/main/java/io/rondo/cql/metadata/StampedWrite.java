@@ -4,9 +4,9 @@ import io.rondo.cql.bytes.Digest;
 import io.rondo.cql.driver.Driver;
 import io.rondo.cql.driver.DriverTrait;
 import io.rondo.cql.metadata.WriteStamp.Renewal;
+import io.rondo.cql.plan.Execution;
 import io.rondo.cql.resend.ClientRequest;
 import io.rondo.cql.resend.GuardedWrite;
-import io.rondo.cql.term.Term;
 import io.rondo.protocol.api.WriteOrigin;
 import io.rondo.protocol.api.WriteOrigin.ResponseStatus;
 import java.util.Objects;
@@ -59,7 +59,7 @@ public final class StampedWrite {
         request.visitStatements((preparedId, text, values) -> {
             digest.addBytes(preparedId).addText(text).addLong(values.length);
             for (byte[] value : values) {
-                digest.addLong(Term.isUnset(value) ? 1 : 0).addBytes(value);
+                digest.addLong(value == Execution.UNSET ? 1 : 0).addBytes(value);
             }
         });
         return digest;

@@ -1,7 +1,5 @@
 package io.rondo.cql.receipt;
 
-import io.rondo.cql.bytes.KeySpace;
-import io.rondo.cql.command.ReclaimCommand;
 import io.rondo.cql.history.CheckableWrite;
 import io.rondo.cql.history.CheckedCommand;
 import io.rondo.cql.history.Volatility;
@@ -13,10 +11,6 @@ import io.rondo.protocol.api.CommandDecoder;
 import io.rondo.protocol.bytes.ByteReader;
 import io.rondo.protocol.host.Clock;
 import io.rondo.protocol.ring.FeatureLevel;
-import io.rondo.protocol.ring.Ranges;
-import io.rondo.protocol.row.Keys;
-import io.rondo.protocol.row.Span;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /** The transition from receipts to histories. */
@@ -48,15 +42,5 @@ public final class Receipts {
         return encoded -> encoded.length > 0 && encoded[0] == StampedWriteCommand.TAG
                 ? StampedWriteCommand.read(new ByteReader(encoded, 1), encoded)
                 : decoder.decode(encoded);
-    }
-
-    /** Deletes the receipts of the metadata partition, which the sweep does not visit. Some hold the hash of a statement with a password. */
-    public static Command createMetadataDeletion() {
-        byte[] start = Keys.allocate(Ranges.METADATA_TOKEN, 1);
-        byte[] end = start.clone();
-        start[Keys.TOKEN_LENGTH] = KeySpace.WRITE_RECEIPT;
-        end[Keys.TOKEN_LENGTH] = KeySpace.WRITE_RECEIPT + 1;
-        return new ReclaimCommand(
-                List.of(), List.of(), List.of(Span.ofInterval(start, end)), Ranges.METADATA_TOKEN, true);
     }
 }

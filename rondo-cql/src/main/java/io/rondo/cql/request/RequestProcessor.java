@@ -12,6 +12,7 @@ import io.rondo.cql.history.CoordinatorId;
 import io.rondo.cql.metadata.ResponseTracker;
 import io.rondo.cql.plan.ReadBudget;
 import io.rondo.cql.priority.LowPriorityService;
+import io.rondo.cql.receipt.MetadataReceiptDeletion;
 import io.rondo.cql.resend.ResendGuard;
 import io.rondo.cql.schema.Schema;
 import io.rondo.cql.schema.SchemaCodec;
@@ -36,6 +37,7 @@ public final class RequestProcessor {
 
     private final Environment environment;
     private final SchemaCommands schemaCommands;
+    private final MetadataReceiptDeletion receiptDeletion = new MetadataReceiptDeletion();
     private final @Nullable RoleCommands roleCommands;
     private final RequestPipeline pipeline;
 
@@ -92,7 +94,10 @@ public final class RequestProcessor {
 
     /** Records in the schema that the upgrade from release 0.4.0 is complete, if it is. Call periodically. */
     public CompletableFuture<?> recordUpgrade() {
-        return schemaCommands.recordUpgrade();
+        return CompletableFuture.allOf(
+                schemaCommands.recordUpgrade(),
+                receiptDeletion.runIfDue(
+                        environment.database(), environment.cluster().getFeatureLevel(), environment.clock()));
     }
 
     /** Empty if clients need not log in. */

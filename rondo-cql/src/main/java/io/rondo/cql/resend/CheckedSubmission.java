@@ -50,6 +50,7 @@ final class CheckedSubmission implements Callback<byte[]> {
     private int waivedSuspicions;
     private List<CoordinatorId> clearedCoordinators = List.of();
     private boolean readsDeletedRows;
+    private EarlyWinnerQueries.@Nullable Replies earlyReplies;
 
     /** Whether the application has sent equal writes at once. Some response is then always pending, so no witness is asked. */
     private boolean isSentConcurrently;
@@ -66,6 +67,9 @@ final class CheckedSubmission implements Callback<byte[]> {
         if (identity.contentFingerprint() != WriteIdentity.NO_FINGERPRINT && !isGuardedByCondition()) {
             hint = frame.guard.hints.findHint(frame.fingerprint, frame.arrivalMicros);
             detectConcurrency(hint);
+        }
+        if (write.hasConditions() && frame.has(DriverTrait.REUSES_STREAM_IDS)) {
+            earlyReplies = frame.guard.earlyWinnerQueries.sendQueries(getToken(), frame);
         }
         waivedSuspicions = getInitialWaivers();
         readsDeletedRows = hint != null || frame.retry != null;
@@ -115,6 +119,10 @@ final class CheckedSubmission implements Callback<byte[]> {
                 | LATE_AND_OVERTAKEN.getMaskIf(isLastAttempt);
     }
 
+    private long getToken() {
+        return write.getCommand().getTokens()[0];
+    }
+
     private boolean canChallengeAgain() {
         return frame.request.isPrepared() || frame.has(DriverTrait.RETRIES_ONLY_UNPREPARED);
     }
@@ -131,7 +139,8 @@ final class CheckedSubmission implements Callback<byte[]> {
                 clearedCoordinators,
                 frame.retry == null ? Finding.NO_STATE : frame.retry.challengedState(),
                 frame.hasClockTimestamp(),
-                readsDeletedRows);
+                readsDeletedRows,
+                earlyReplies != null);
         frame.request.submit(CheckedCommand.create(write, identity, waiver), this);
     }
 
@@ -145,7 +154,11 @@ final class CheckedSubmission implements Callback<byte[]> {
             }
             case Finding.ConditionFailed failed -> {
                 frame.record.setState(State.NOT_APPLIED);
-                FailedCondition.report(frame, failed, callback);
+                if (!failed.winner().coordinator().equals(frame.guard.localId)) {
+                    frame.guard.earlyWinnerQueries.recordLoss(
+                            getToken(), failed.winner().coordinator(), frame.arrivalMicros);
+                }
+                new FailedCondition(frame, failed, callback).report(earlyReplies);
             }
             case Finding.DeletedRowsUnread _ -> {
                 readsDeletedRows = true;

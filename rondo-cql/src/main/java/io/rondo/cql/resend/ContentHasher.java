@@ -2,7 +2,7 @@ package io.rondo.cql.resend;
 
 import io.rondo.cql.Murmur3Partitioner;
 import io.rondo.cql.driver.DriverTrait;
-import io.rondo.cql.term.Term;
+import io.rondo.cql.plan.Execution;
 import io.rondo.protocol.bytes.ByteReader;
 import it.unimi.dsi.fastutil.HashCommon;
 import org.jspecify.annotations.Nullable;
@@ -40,7 +40,7 @@ final class ContentHasher implements ClientRequest.StatementVisitor {
     }
 
     private void addValue(byte @Nullable [] value) {
-        if (value == null || Term.isUnset(value)) {
+        if (value == null || value == Execution.UNSET) {
             addLong(value == null ? -1 : -2);
         } else if (ignoresByteOrder && value.length >= MIN_REORDERED_LENGTH) {
             // Values that are permutations of each other count as repeats, which costs them a check and nothing else.

@@ -37,6 +37,7 @@ public final class ResendGuard {
     final CoordinatorId localId;
     final WitnessTable witnessTable = new WitnessTable();
     final Witnesses witnesses;
+    final EarlyWinnerQueries earlyWinnerQueries;
     final RetryPermits permits = new RetryPermits();
     final RepeatHints hints = new RepeatHints();
 
@@ -52,6 +53,7 @@ public final class ResendGuard {
             countEvent(Event.WITNESS_QUERY);
             return peers.apply(origin);
         });
+        earlyWinnerQueries = new EarlyWinnerQueries(witnesses);
     }
 
     /** Answers the query of another node's guard. Null if {@code origin} is no such query. */

@@ -11,12 +11,16 @@ import org.jspecify.annotations.Nullable;
  */
 sealed interface WitnessQuery {
     long WINNER_FLAG = 1L << WriteIdentity.FINGERPRINT_BITS;
+    long ANY_WINNER_FLAG = WINNER_FLAG << 1;
 
     /** For all writes with {@code fingerprint}. {@code driverTimestamp} keeps a later write from sharing the reply to an earlier one. */
     record EqualWrites(long fingerprint, long driverTimestamp) implements WitnessQuery {}
 
     /** For the conditional write that is the entry {@code sequence} of its history, on behalf of a client with {@code clockId}. */
     record Winner(long fingerprint, int sequence, int clockId) implements WitnessQuery {}
+
+    /** Like {@link Winner}, for whichever write with {@code fingerprint} has won. The reply is {@code POSSIBLY_LOST} if none has. */
+    record AnyWinner(long fingerprint, long driverTimestamp) implements WitnessQuery {}
 
     long fingerprint();
 
@@ -25,6 +29,9 @@ sealed interface WitnessQuery {
         long fingerprint = origin.connectionId() & (WINNER_FLAG - 1);
         if (origin.connectionId() == fingerprint) {
             return new EqualWrites(fingerprint, origin.timestamp());
+        }
+        if (origin.connectionId() == (fingerprint | ANY_WINNER_FLAG)) {
+            return new AnyWinner(fingerprint, origin.timestamp());
         }
         return origin.connectionId() == (fingerprint | WINNER_FLAG)
                 ? new Winner(fingerprint, (int) (origin.timestamp() >> Integer.SIZE), (int) origin.timestamp())
@@ -35,6 +42,12 @@ sealed interface WitnessQuery {
         return switch (this) {
             case EqualWrites query ->
                 new WriteOrigin(witness.nodeId(), witness.incarnation(), query.fingerprint, query.driverTimestamp);
+            case AnyWinner query ->
+                new WriteOrigin(
+                        witness.nodeId(),
+                        witness.incarnation(),
+                        query.fingerprint | ANY_WINNER_FLAG,
+                        query.driverTimestamp);
             case Winner query ->
                 new WriteOrigin(
                         witness.nodeId(),

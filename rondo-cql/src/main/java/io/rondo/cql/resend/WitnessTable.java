@@ -208,9 +208,16 @@ final class WitnessTable {
                     ? ResponseStatus.RECEIVED
                     : status;
         }
+        if (waiter.query() instanceof WitnessQuery.AnyWinner && winner != null && winner.fingerprint == fingerprint) {
+            return winner.getStatus(waiter.channel());
+        }
         // A failed condition itself waits for a winner, so no query for a winner may wait for one.
-        boolean isForWinner = waiter.query() instanceof WitnessQuery.Winner;
-        ResponseStatus status = isForWinner ? ResponseStatus.SENT : ResponseStatus.RECEIVED;
+        boolean isForWinner = !(waiter.query() instanceof WitnessQuery.EqualWrites);
+        ResponseStatus status = switch (waiter.query()) {
+            case WitnessQuery.EqualWrites _ -> ResponseStatus.RECEIVED;
+            case WitnessQuery.Winner _ -> ResponseStatus.SENT;
+            case WitnessQuery.AnyWinner _ -> ResponseStatus.POSSIBLY_LOST;
+        };
         for (WriteRecord record = bucket.newest;
                 record != null && status != ResponseStatus.PENDING;
                 record = record.older) {

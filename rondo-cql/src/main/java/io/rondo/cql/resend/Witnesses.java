@@ -13,7 +13,12 @@ import java.util.function.Function;
 /** Sends each {@link WitnessQuery} to its witness. Thread-safe. */
 final class Witnesses {
     /** A query for a winner, which all its losers on this node share. */
-    record WinnerCheck(WitnessQuery.Winner query, long startMicros, CompletableFuture<ResponseStatus> status) {}
+    record WinnerCheck(WitnessQuery.Winner query, long startMicros, CompletableFuture<ResponseStatus> status) {
+        /** A write that arrives after the query may be the resend that a later loss of the response has caused. */
+        boolean isOutdated(long arrivalMicros) {
+            return arrivalMicros > startMicros && status.getNow(ResponseStatus.PENDING) == ResponseStatus.SENT;
+        }
+    }
 
     private static final List<ResponseStatus> WEAKEST_FIRST = List.of(
             ResponseStatus.PENDING,
@@ -58,9 +63,14 @@ final class Witnesses {
         return unreachableWitnesses.contains(witness);
     }
 
-    WinnerCheck checkWinner(CoordinatorId witness, WitnessQuery.Winner query, ClientChannel channel, long nowMicros) {
+    WinnerCheck checkWinner(
+            CoordinatorId witness,
+            WitnessQuery.Winner query,
+            ClientChannel channel,
+            long arrivalMicros,
+            long nowMicros) {
         WinnerCheck check = winnerChecks.get(getIndex(query));
-        if (check == null || !check.query().equals(query)) {
+        if (check == null || !check.query().equals(query) || check.isOutdated(arrivalMicros)) {
             check = new WinnerCheck(query, nowMicros, fetchStatus(witness, query, channel));
             // A local reply depends on the connection that asks.
             if (!witness.equals(localId)) {
@@ -76,8 +86,7 @@ final class Witnesses {
                 getIndex(query), new WinnerCheck(query, 0, CompletableFuture.completedFuture(ResponseStatus.RECEIVED)));
     }
 
-    private CompletableFuture<ResponseStatus> fetchStatus(
-            CoordinatorId witness, WitnessQuery query, ClientChannel channel) {
+    CompletableFuture<ResponseStatus> fetchStatus(CoordinatorId witness, WitnessQuery query, ClientChannel channel) {
         if (witness.equals(localId)) {
             return localTable.awaitStatus(query, channel);
         }

@@ -132,6 +132,19 @@ final class DuplicateWriteTest {
         assertThat(session.run("SELECT added FROM t")).containsExactly("5");
     }
 
+    @Test
+    void copyOfAWinnerIsNotReportedAsFailedAfterThousandsOfLosers() {
+        TestSession session = new TestSession("CREATE TABLE items (k int PRIMARY KEY, owner int)");
+        String claim = "INSERT INTO items (k, owner) VALUES (1, 1) IF NOT EXISTS";
+        runFirstCopy(session, claim);
+        for (int index = 0; index < 3000; index++) {
+            session.setDriverTimestamp(11 + index);
+            session.run(claim);
+        }
+
+        assertCopyRefused(session, claim);
+    }
+
     private static void runFirstCopy(TestSession session, String statement) {
         session.setDriverTimestamp(10);
         session.run(statement);

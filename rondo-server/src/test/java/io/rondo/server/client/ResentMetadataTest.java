@@ -17,6 +17,7 @@ import com.datastax.oss.protocol.internal.response.result.SchemaChange;
 import io.rondo.cql.StoredValue;
 import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.api.ReadResult;
+import io.rondo.protocol.ring.FeatureLevel;
 import io.rondo.protocol.ring.Ranges;
 import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Span;
@@ -129,6 +130,22 @@ class ResentMetadataTest {
         }
 
         assertThat(readStoredHashes()).isNotEmpty().isEqualTo(hashes);
+    }
+
+    @Test
+    void receiptsOfThePreviousReleaseAreDeletedAnHourAfterTheUpgrade() throws Exception {
+        List<Long> hashes = readStoredHashes();
+        cluster.featureLevel = FeatureLevel.PREVIOUS;
+        assertThat(first.call(createQuery(DROP, 10))).isInstanceOf(SchemaChange.class);
+        long nowMicros = cluster.clusterMicros.getAsLong();
+
+        cluster.featureLevel = new FeatureLevel(FeatureLevel.RELEASE_0_7, nowMicros);
+        cluster.nodes.getFirst().processor.recordUpgrade().get();
+        assertThat(readStoredHashes()).hasSize(hashes.size() + 1);
+
+        cluster.featureLevel = new FeatureLevel(FeatureLevel.RELEASE_0_7, nowMicros - 3_600_000_000L);
+        cluster.nodes.getFirst().processor.recordUpgrade().get();
+        assertThat(readStoredHashes()).isEqualTo(hashes);
     }
 
     private List<Long> readStoredHashes() {

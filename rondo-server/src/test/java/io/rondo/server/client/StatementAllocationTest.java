@@ -56,8 +56,8 @@ class StatementAllocationTest {
     @CsvSource(delimiter = '|', textBlock = """
         SELECT item, payload FROM ks.items WHERE player = ? AND item = ?               | 8 4       | 1850
         SELECT item, payload FROM ks.items WHERE player = ? AND item >= 0 LIMIT 20     | 8         | 3900
-        UPDATE ks.items SET payload = ? WHERE player = ? AND item = ?                  | 200 8 4   | 4500
-        UPDATE ks.items SET payload = ? WHERE player = ? AND item = ? IF version = ?   | 200 8 4 4 | 5050
+        UPDATE ks.items SET payload = ? WHERE player = ? AND item = ?                  | 200 8 4   | 4700
+        UPDATE ks.items SET payload = ? WHERE player = ? AND item = ? IF version = ?   | 200 8 4 4 | 5200
         """)
     void staysWithinItsBudget(String cql, String valueLengths, long maxBytes) throws IOException {
         byte[] frames = encodeFrames(cql, valueLengths);

@@ -1,0 +1,102 @@
+package io.rondo.cql.history;
+
+import io.rondo.protocol.api.Workspace;
+import org.jspecify.annotations.Nullable;
+
+/** What the histories of its tokens know about the write of one {@link CheckedCommand}. */
+final class CommandHistory {
+    private final CheckedCommand command;
+    private final WriteIdentity identity;
+    private final Workspace workspace;
+    private final long nowMicros;
+    private final WriteHistory history;
+
+    CommandHistory(CheckedCommand command, Workspace workspace, long nowMicros) {
+        this.command = command;
+        this.workspace = workspace;
+        this.nowMicros = nowMicros;
+        identity = command.getIdentity();
+        history = loadMatchingHistory();
+    }
+
+    int getNextSequence() {
+        return history.getNextSequence();
+    }
+
+    @Nullable
+    RowMark findMark(int keysHash) {
+        return history.findMark(keysHash);
+    }
+
+    @Nullable
+    HistoryEntry findDuplicate(boolean mustBeApplied) {
+        return history.findEntry(identity.exactFingerprint(), mustBeApplied, getNextSequence());
+    }
+
+    @Nullable
+    HistoryEntry findEqualWrite(boolean mustBeApplied) {
+        HistoryEntry entry = history.findEntry(identity.contentFingerprint(), mustBeApplied, getNextSequence());
+        return entry != null && identity.sentMicros() < entry.micros() + WriteHistory.RETENTION_MICROS ? entry : null;
+    }
+
+    /** A speculative copy can be sent after the first one has committed. That matters only if it is then delayed for long. */
+    boolean mayHaveForgotten(boolean mustBeApplied) {
+        long marginMicros =
+                nowMicros - identity.sentMicros() > WriteHistory.RECENT_MICROS ? WriteHistory.RECENT_MICROS : 0;
+        long forgottenMicros = history.getForgottenMicros(mustBeApplied);
+        return forgottenMicros != 0 && identity.sentMicros() <= forgottenMicros + marginMicros;
+    }
+
+    /** Whether the coordinator needs a {@link Finding} about the conditions of the write. */
+    boolean reportsCondition() {
+        return command.getWrite().hasConditions()
+                && identity.contentFingerprint() != WriteIdentity.NO_FINGERPRINT
+                && !command.getWaiver().equals(Waiver.COMPLETE);
+    }
+
+    /** Records a write that changes nothing, because its condition has failed with {@code result}. Returns the result of the command. */
+    byte[] recordFailure(byte[] result) {
+        // The driver must not take this failure for the result of a copy that was applied.
+        HistoryEntry duplicate = findDuplicate(true);
+        HistoryEntry winner = reportsCondition() ? findEqualWrite(true) : null;
+        int suspicions = duplicate == null
+                ? Suspicion.FORGOTTEN.getMaskIf(winner == null && mayHaveForgotten(true))
+                : Suspicion.DUPLICATE.getMask();
+        if ((suspicions & ~command.getWaiver().suspicions()) != Suspicion.NONE) {
+            return new Finding.Suspected(
+                            suspicions, duplicate, true, Finding.NO_STATE, identity.driverTimestamp(), nowMicros)
+                    .encode();
+        }
+        // The equal losers of a contended condition share one entry.
+        boolean hasExactFingerprint = identity.exactFingerprint() != WriteIdentity.NO_FINGERPRINT;
+        if (!history.hasRecentEntry(
+                hasExactFingerprint ? identity.exactFingerprint() : identity.contentFingerprint())) {
+            addWrite(null, false);
+        }
+        if (winner == null) {
+            return result;
+        }
+        boolean isOnlyWinner = command.getWaiver().countsWinners()
+                && history.findEntry(identity.contentFingerprint(), true, winner.sequence()) == null;
+        return new Finding.ConditionFailed(winner, isOnlyWinner, nowMicros, result).encode();
+    }
+
+    /** See {@link WriteHistory#addWrite}. */
+    void addWrite(@Nullable RowMark mark, boolean isRepeated) {
+        for (int index = 0; index < command.getHistoryCount(); index++) {
+            (command.getHistoryCount() == 1 ? history : command.loadHistory(index, workspace, nowMicros))
+                    .addWrite(identity, mark, isRepeated);
+        }
+    }
+
+    private WriteHistory loadMatchingHistory() {
+        for (int index = command.getHistoryCount() - 1; index > 0; index--) {
+            WriteHistory candidate = command.loadHistory(index, workspace, nowMicros);
+            if (candidate.findEntry(identity.exactFingerprint(), false, candidate.getNextSequence()) != null
+                    || candidate.findEntry(identity.contentFingerprint(), false, candidate.getNextSequence()) != null) {
+                return candidate;
+            }
+        }
+        return command.loadHistory(0, workspace, nowMicros);
+    }
+}
