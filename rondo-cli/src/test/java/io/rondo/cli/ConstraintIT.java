@@ -7,10 +7,13 @@ import static org.awaitility.Awaitility.await;
 import com.datastax.oss.driver.api.core.CqlSession;
 import com.datastax.oss.driver.api.core.config.DefaultDriverOption;
 import com.datastax.oss.driver.api.core.config.DriverConfigLoader;
+import com.datastax.oss.driver.api.core.cql.BatchStatement;
+import com.datastax.oss.driver.api.core.cql.BatchType;
 import com.datastax.oss.driver.api.core.cql.PreparedStatement;
 import com.datastax.oss.driver.api.core.cql.SimpleStatement;
 import com.datastax.oss.driver.api.core.cql.Statement;
 import com.datastax.oss.driver.api.core.servererrors.InvalidQueryException;
+import com.datastax.oss.driver.api.core.uuid.Uuids;
 import io.rondo.server.config.Addresses;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -18,10 +21,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -77,6 +83,49 @@ class ConstraintIT {
         assertThatThrownBy(() -> session.execute(update.bind(-1)))
                 .isInstanceOf(InvalidQueryException.class)
                 .hasMessageContaining(NEGATIVE);
+    }
+
+    @Test
+    void driverDecodesReturningForBothOutcomes() {
+        session.execute("CREATE TABLE ks.debited (player int PRIMARY KEY, coins int CHECK coins >= 0)");
+        session.execute("CREATE TABLE ks.logins (player int PRIMARY KEY, total counter)");
+        String debit =
+                "UPDATE ks.debited USING REQUEST_ID ? SET coins -= 30 WHERE player = 1 IF coins >= 30 RETURNING coins";
+        PreparedStatement prepared = session.prepare(debit);
+        List<Function<UUID, Statement<?>>> binders =
+                List.of(prepared::bind, id -> SimpleStatement.newInstance(debit.replace("?", id.toString())));
+        for (Function<UUID, Statement<?>> binder : binders) {
+            assertThat(session.execute("INSERT INTO ks.debited (player, coins) VALUES (1, 70) RETURNING coins")
+                            .one()
+                            .getInt(0))
+                    .isEqualTo(70);
+            UUID firstId = Uuids.timeBased();
+            assertThat(Stream.of(firstId, Uuids.timeBased(), Uuids.timeBased(), firstId)
+                            .map(id -> session.execute(binder.apply(id)))
+                            .map(result ->
+                                    result.wasApplied() + " " + result.one().getInt("coins")))
+                    .containsExactly("true 40", "true 10", "false 10", "true 40");
+        }
+        session.execute("UPDATE ks.logins SET total += 1 WHERE player = 1");
+        session.execute(BatchStatement.newInstance(
+                BatchType.LOGGED,
+                session.prepare("DELETE FROM ks.debited USING REQUEST_ID ? WHERE player = 1")
+                        .bind(Uuids.timeBased()),
+                SimpleStatement.newInstance("DELETE FROM ks.logins WHERE player = 1")));
+        assertThat(session.execute("SELECT * FROM ks.logins")).isEmpty();
+    }
+
+    /** The second row is beyond the declared read of the command, which has no request ID. */
+    @Test
+    void failedStaticConditionReadsTheFirstRowOnDemand() {
+        session.execute("CREATE TABLE ks.events (k int, c int, v int, version int STATIC, PRIMARY KEY (k, c))");
+        session.execute("UPDATE ks.events SET v = 1, version = 2 WHERE k = 4 AND c = 0");
+        session.execute("INSERT INTO ks.events (k, c) VALUES (4, 1)");
+        assertThat(session.execute(
+                                "BEGIN BATCH UPDATE ks.events SET version = 3 WHERE k = 4 IF version = 1; APPLY BATCH")
+                        .one()
+                        .getInt("c"))
+                .isOne();
     }
 
     /** A negative write and the constraint race, and exactly one of them may win. */
@@ -160,7 +209,7 @@ class ConstraintIT {
         try (TestCluster target = new TestCluster(Files.createDirectory(directory.resolve("target")))) {
             target.start("--nodes 1 --replication-factor 1");
             TestCluster.runSuccessfully("admin", "restore", "--host", target.getHost(1), "--directory", backup);
-            Path file = Files.writeString(directory.resolve("wallets.csv"), "1,-5\n");
+            Path file = Files.writeString(directory.resolve("wallets.csv"), "player,coins\n1,-5\n");
             TestCluster.CommandResult copy = TestCluster.runRondo(
                     "shell", "--host", target.getHost(1), "-e", "COPY ks.restored FROM '" + file + "'");
             assertThat(copy.exitCode()).isNotZero();

@@ -15,7 +15,7 @@ final class Regexps {
     private static final int MAX_PROGRAM_SIZE = 2500;
 
     /** Bounds the memory of the compilation, which copies the operand of each counted repetition. */
-    private static final int MAX_COPY_COUNT = 1000;
+    private static final int MAX_EXPANDED_LENGTH = 100_000;
 
     /** Group 1 is present if the operand may contain another repetition. Group 2 is the highest count. */
     private static final java.util.regex.Pattern REPETITION =
@@ -25,11 +25,12 @@ final class Regexps {
 
     static Pattern compilePattern(String text) {
         try {
-            Pattern pattern = estimateCopyCount(text) <= MAX_COPY_COUNT ? Pattern.compile(text) : null;
+            Pattern pattern =
+                    estimateCopyCount(text) * text.length() <= MAX_EXPANDED_LENGTH ? Pattern.compile(text) : null;
             if (pattern == null || pattern.programSize() > MAX_PROGRAM_SIZE) {
                 throw invalid(
-                        "The regular expression '%.100s' exceeds the limit of %d repetitions or %d instructions; bound the length with LENGTH()"
-                                .formatted(text, MAX_COPY_COUNT, MAX_PROGRAM_SIZE));
+                        "The regular expression '%.100s' exceeds the limit of %d characters times repetitions, or of %d instructions; bound the length with LENGTH()"
+                                .formatted(text, MAX_EXPANDED_LENGTH, MAX_PROGRAM_SIZE));
             }
             return pattern;
         } catch (PatternSyntaxException e) {

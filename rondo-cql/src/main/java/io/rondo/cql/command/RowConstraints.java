@@ -15,7 +15,7 @@ import io.rondo.protocol.bytes.ByteReader;
 import io.rondo.protocol.bytes.ByteWriter;
 import io.rondo.protocol.ring.ClockGaps;
 import io.rondo.protocol.row.Write;
-import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
@@ -30,10 +30,11 @@ public final class RowConstraints {
     private static final int MAX_CACHED_BYTES = 16 << 20;
 
     /** By encoding, so that neither an unprepared statement nor a replica compiles the rules for each request. */
-    private static final Cache<ByteBuffer, Compiled> CACHE = Caffeine.newBuilder()
+    private static final Cache<RowConstraints, Compiled> CACHE = Caffeine.newBuilder()
             .executor(Runnable::run)
             .maximumWeight(MAX_CACHED_BYTES)
-            .<ByteBuffer, Compiled>weigher((key, compiled) -> 4 * key.capacity() + compiled.countRuleBytes())
+            .<RowConstraints, Compiled>weigher(
+                    (key, compiled) -> 4 * key.getEncodedLength() + compiled.countRuleBytes())
             .build();
 
     private record Compiled(TableLayout layout, List<CompiledRule> rules) {
@@ -42,10 +43,14 @@ public final class RowConstraints {
         }
     }
 
-    private final ByteBuffer encoded;
+    private final byte[] encoded;
+
+    /** Each statement of a batch adds its constraints to a set. */
+    private final int hash;
 
     private RowConstraints(byte[] encoded) {
-        this.encoded = ByteBuffer.wrap(encoded);
+        this.encoded = encoded;
+        hash = Arrays.hashCode(encoded);
     }
 
     /** Null if {@code constraints}, which are some of those of {@code table}, are empty. */
@@ -65,7 +70,7 @@ public final class RowConstraints {
     }
 
     public int getEncodedLength() {
-        return encoded.capacity();
+        return encoded.length;
     }
 
     /** Returns the function that names the first constraint that a stored row violates, or else returns null. */
@@ -97,7 +102,7 @@ public final class RowConstraints {
     }
 
     void write(ByteWriter writer) {
-        writer.writeBytes(encoded.array());
+        writer.writeBytes(encoded);
     }
 
     static RowConstraints read(ByteReader reader) {
@@ -106,12 +111,12 @@ public final class RowConstraints {
 
     @Override
     public boolean equals(@Nullable Object other) {
-        return other instanceof RowConstraints constraints && encoded.equals(constraints.encoded);
+        return other instanceof RowConstraints constraints && Arrays.equals(encoded, constraints.encoded);
     }
 
     @Override
     public int hashCode() {
-        return encoded.hashCode();
+        return hash;
     }
 
     private static @Nullable String findViolation(Compiled compiled, RowView row, StepCounter steps) {
@@ -131,8 +136,8 @@ public final class RowConstraints {
     }
 
     private Compiled compile() {
-        return CACHE.get(encoded, _ -> {
-            Table table = SchemaCodec.decodeTable(encoded.array());
+        return CACHE.get(this, _ -> {
+            Table table = SchemaCodec.decodeTable(encoded);
             return new Compiled(TableLayout.of(table), CompiledRule.compileRules(table));
         });
     }

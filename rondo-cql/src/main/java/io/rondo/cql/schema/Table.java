@@ -1,6 +1,7 @@
 package io.rondo.cql.schema;
 
 import io.rondo.cql.CqlException;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
@@ -29,11 +30,11 @@ public record Table(
             .thenComparingInt(Column::position)
             .thenComparing(Column::name);
 
+    private static final Comparator<Constraint> CONSTRAINT_ORDER = Comparator.comparingInt(Constraint::columnId);
+
     public Table {
         columns = columns.stream().sorted(COLUMN_ORDER).toList();
-        constraints = constraints.stream()
-                .sorted(Comparator.comparingInt(Constraint::columnId))
-                .toList();
+        constraints = constraints.stream().sorted(CONSTRAINT_ORDER).toList();
     }
 
     public Table(
@@ -78,7 +79,13 @@ public record Table(
     }
 
     public List<Constraint> getConstraints(Column column) {
-        return constraints.stream()
+        int index =
+                Collections.binarySearch(constraints, new Constraint(column.id(), List.of(), null), CONSTRAINT_ORDER);
+        if (index < 0) {
+            return List.of();
+        }
+        // A column has at most two, and the search may find either.
+        return constraints.subList(Math.max(0, index - 1), Math.min(constraints.size(), index + 2)).stream()
                 .filter(constraint -> constraint.columnId() == column.id())
                 .toList();
     }

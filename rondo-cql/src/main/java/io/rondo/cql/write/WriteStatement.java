@@ -45,7 +45,7 @@ record WriteStatement(
         boolean isStaticOnly,
         boolean hasArithmetic,
         boolean hasReturning,
-        @Nullable RowConstraints constraints,
+        List<RowConstraints> constraints,
         @Nullable Term ttl,
         @Nullable Term requestId,
         @Nullable Function<Bindings, List<byte @Nullable []>> jsonParser,
@@ -81,8 +81,8 @@ record WriteStatement(
     /** Adds this statement to {@code program}. With {@code returnsRows}, a failed condition reports what it read. */
     void bind(Bindings bindings, ProgramBuilder program, int statementIndex, boolean returnsRows) {
         bindJson(bindings);
-        if (constraints != null) {
-            program.addConstraints(constraints);
+        for (int index = 0; index < constraints.size(); index++) {
+            program.addConstraints(constraints.get(index));
         }
         if (computed != null) {
             computed.bind(this, bindings, program, statementIndex, returnsRows);

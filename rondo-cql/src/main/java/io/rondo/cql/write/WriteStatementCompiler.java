@@ -9,7 +9,6 @@ import io.rondo.cql.plan.Execution;
 import io.rondo.cql.row.TableLayout;
 import io.rondo.cql.schema.Column;
 import io.rondo.cql.schema.Table;
-import io.rondo.cql.syntax.CheckRule;
 import io.rondo.cql.syntax.DataStatement;
 import io.rondo.cql.syntax.DataStatement.Condition;
 import io.rondo.cql.syntax.Expression;
@@ -27,7 +26,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Validates one INSERT, UPDATE or DELETE against its table. */
@@ -102,7 +100,7 @@ final class WriteStatementCompiler {
                 isStaticOnly,
                 updates.stream().anyMatch(ColumnUpdate::isArithmetic),
                 statement.returning() != null,
-                kind == WriteStatement.Kind.DELETE_ROWS ? null : selectConstraints(),
+                kind == WriteStatement.Kind.DELETE_ROWS ? List.of() : selectConstraints(),
                 ttl,
                 compileRequestId(compiler, statement.using()),
                 jsonParser,
@@ -148,17 +146,8 @@ final class WriteStatementCompiler {
         return computed;
     }
 
-    /** A new row can violate the constraints on its key and NOT NULL, whichever columns the statement names. */
-    private @Nullable RowConstraints selectConstraints() {
+    private List<RowConstraints> selectConstraints() {
         Table table = layout.table();
-        if (table.constraints().isEmpty()) {
-            return null;
-        }
-        Set<Integer> columnIds = Stream.concat(
-                        updates.stream().map(update -> update.target().column()),
-                        table.columns().stream().filter(column -> jsonColumns != null || column.isPrimaryKey()))
-                .map(Column::id)
-                .collect(Collectors.toSet());
         // The error of a decrement tells whether the counter was below it.
         if (layout.hasCounters()
                 && updates.stream()
@@ -166,14 +155,10 @@ final class WriteStatementCompiler {
                                 !table.getConstraints(update.target().column()).isEmpty())) {
             compiler.getSchema().addRevealedTable(table);
         }
-        RowConstraints constraints = RowConstraints.create(
-                table,
-                table.constraints().stream()
-                        .filter(constraint -> columnIds.contains(constraint.columnId())
-                                || constraint.rules().contains(CheckRule.NOT_NULL))
-                        .toList());
-        compiler.getSchema().addDerivedBytes(constraints == null ? 0 : constraints.getEncodedLength());
-        return constraints;
+        return jsonColumns != null
+                ? TableConstraints.selectAll(table)
+                : TableConstraints.selectForColumns(
+                        table, updates.stream().map(update -> update.target().column()));
     }
 
     private WhereClause compileInsert(DataStatement.Insert insert) {

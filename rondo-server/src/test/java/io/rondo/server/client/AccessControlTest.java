@@ -81,6 +81,24 @@ class AccessControlTest {
     }
 
     @Test
+    void returningAndConstraintsRevealNothingWithoutSelect() throws IOException {
+        String returning = "UPDATE ks.t SET v = -7 WHERE k = 4711 RETURNING l";
+        String alter = "ALTER TABLE ks.t ALTER v CHECK v != -7";
+        run(
+                admin,
+                "CREATE TABLE ks.stock (k int PRIMARY KEY, units counter CHECK units >= 0)",
+                "GRANT MODIFY, ALTER ON KEYSPACE ks TO app");
+        run(user, "UPDATE ks.t SET v = -7 WHERE k = 4711");
+        assertError(user.query(returning), ErrorCode.UNAUTHORIZED, "SELECT");
+        assertError(user.query("UPDATE ks.stock SET units -= 1 WHERE k = 1"), ErrorCode.UNAUTHORIZED, "SELECT");
+        assertError(user.query(alter), ErrorCode.INVALID, "A row, whose key needs SELECT permission, violates");
+
+        run(admin, "GRANT SELECT ON KEYSPACE ks TO app");
+        run(user, returning);
+        assertError(user.query(alter), ErrorCode.INVALID, "The row with k = 4711 violates");
+    }
+
+    @Test
     void authKeyspaceIsListedForCqlshButNotReserved() throws IOException {
         String select = "SELECT keyspace_name FROM system_schema.keyspaces WHERE keyspace_name = 'system_auth'";
         assertThat(((Rows) user.query(select)).getData()).hasSize(1);
