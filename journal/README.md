@@ -12,6 +12,7 @@ versions are measured against it.
 - [Catch-up, repair and the scrub with large ranges](catch-up.md)
 - [Copies at 15 GB a node](large-copies.md)
 - [Hedging in the client](client-hedging.md)
+- [Histories in place of receipts](write-histories.md)
 - [The client pipeline](client-pipeline.md)
 - [Statements on bytes](statements-on-bytes.md)
 - [Snapshots of named partitions, and arithmetic in batches](snapshots-and-debits.md)

@@ -7,3 +7,7 @@
 - **Impossible without W2.** Threads that take their timestamps in one order, and send their frames in the reverse one, produce the same frames. If that connection stalls, they are late copies,
   and applying one undoes an acknowledged write. Cassandra would silently discard such a write. A request ID avoids the refusal.
 - **Test.** `ResentWriteTest.slowlyFallingTimestampsAreRefusedAtMostOnce`, which is expected to fail.
+
+## Release 0.7.0
+
+Fixed by the [history](../write-histories.md). The retry keeps its timestamp, and runs because its rows are as they were at the challenge. Test: `timestampsThatDoNotAdvanceAreNotRefused`.

@@ -12,3 +12,7 @@
 - **Impossible.** After a crash, a new write and a resend are the same frame.
 - **Test.** Expected to fail: `ResentWriteTest.newBatchOfNodeJsAppliesAfterAnEqualOneWasAbandoned`. The wait has none.
   Preparations: `javaDriverGetsUnpreparedOnlyIfItHasPreparedTheWriteOnce` and the two after it.
+
+## Release 0.7.0
+
+With the [history](../write-histories.md), a crash fails a repeated plain write only if the equal one is under 2.5 s old. A statement that was prepared twice never gets `UNPREPARED`, and the Node.js batch is retried.

@@ -14,3 +14,7 @@
 If its checks take over 250 ms, a batch can still get `ReadTimeout` when an equal one from the same address overlaps it or comes from a faster clock. Nothing is applied.
 The first is the same frame as a speculative execution. The second can be refused in its only round, whose duration does not tell a slow network from a pause
 (`batchOfGocqlWithASlowClockIsResentOnASlowNetwork`, expected to fail).
+
+## Release 0.7.0
+
+With the [history](../write-histories.md), a batch that follows the equal one runs however slow the network is. One that another clock has overtaken gets `WriteTimeout` if a round takes over 250 ms.

@@ -97,3 +97,7 @@ A gocql client whose clock has fallen behind since it connected can get `ReadTim
 
 With speculative execution, the error of a second copy overtook the first copy's success, for 47 of 62,503 writes of Node.js in a tester's (a model's) run.
 The error now waits until the first copy is answered.
+
+## Release 0.7.0
+
+The [history](../write-histories.md) has replaced the receipts. It also stops a Java resend after a loss that the node never saw. [The manual](../../docs/clients.md#writes-without-a-request-id) lists what remains.

@@ -11,3 +11,7 @@
 - **Tests.** The counter tests of `ResentWriteTest`. On real nodes, no counter was wrong, and 7 updates got `WriteTimeout`. That of a busy counter whose connection looks open is expected to fail. The delay of the drain's announcement has no test.
 - **Cost.** That of a receipt, for each counter update from Python. An update that coincides with another process's takes 50 ms longer, and gets `WriteTimeout` if the counter is otherwise idle: 15 of 393,860 updates,
   with four processes that all moved to a new counter each millisecond. A stop takes 250 ms longer.
+
+## Release 0.7.0
+
+Fixed by the [history](../write-histories.md). The second update of a busy counter gets a timeout that the driver retries only after a first attempt, so a resend fails and another process succeeds.

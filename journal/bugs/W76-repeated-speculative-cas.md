@@ -51,3 +51,7 @@ were wrong, against 0 of 210 before; with a shorter delay, 57 of 240 against 30 
 A CAS that fails after an equal one of the same client has won, on another connection and within a minute, can take one more check and round. With gocql it also takes a `PREPARE` and a resend. With Java it takes 20 ms more, and on an idle connection those two.
 The main job's CAS p99 rose from 6.5 ms at `d219c101` to 26.6 at `a9101e30`, probably for that wait.
 With 2, 4 and 32 goroutines on one lock, there was no error. A tester (a model) saw half the rate with 3 to 5. The command and the receipt, which are new in 0.6.0, have changed their formats.
+
+## Release 0.7.0
+
+The [history](../write-histories.md) has no wait of 20 ms. It challenges a failed condition of Java unless the winner's stream ID was reused, or the connection has sent a frame since the witness was asked. The other cases remain.
