@@ -5,6 +5,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import io.rondo.cql.command.RowConstraints;
 import io.rondo.cql.schema.Column;
 import io.rondo.cql.schema.Constraint;
+import io.rondo.cql.schema.SchemaScope;
 import io.rondo.cql.schema.Table;
 import io.rondo.cql.syntax.CheckRule;
 import java.util.ArrayList;
@@ -28,16 +29,17 @@ record TableConstraints(List<RowConstraints> ofNewRow, List<RowConstraints> all)
     }
 
     /** @param columns those that the statement writes */
-    static List<RowConstraints> selectForColumns(Table table, Stream<Column> columns) {
+    static List<RowConstraints> selectForColumns(Table table, Stream<Column> columns, SchemaScope scope) {
         if (table.constraints().isEmpty()) {
             return List.of();
         }
-        List<Constraint> written = columns.distinct()
-                .flatMap(column -> table.getConstraints(column).stream())
-                .toList();
-        return Stream.concat(
-                        encodeConstraints(table, written).stream(),
-                        CACHE.get(table, TableConstraints::create).ofNewRow().stream())
+        List<RowConstraints> written = encodeConstraints(
+                table,
+                columns.distinct()
+                        .flatMap(column -> table.getConstraints(column).stream())
+                        .toList());
+        written.forEach(constraints -> scope.addDerivedBytes(constraints.getEncodedLength()));
+        return Stream.concat(written.stream(), CACHE.get(table, TableConstraints::create).ofNewRow().stream())
                 .toList();
     }
 

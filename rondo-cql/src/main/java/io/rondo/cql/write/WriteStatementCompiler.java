@@ -158,7 +158,7 @@ final class WriteStatementCompiler {
         return jsonColumns != null
                 ? TableConstraints.selectAll(table)
                 : TableConstraints.selectForColumns(
-                        table, updates.stream().map(update -> update.target().column()));
+                        table, updates.stream().map(update -> update.target().column()), compiler.getSchema());
     }
 
     private WhereClause compileInsert(DataStatement.Insert insert) {
