@@ -1,5 +1,6 @@
 package io.rondo.protocol.archive;
 
+import java.util.function.IntPredicate;
 import io.rondo.protocol.Settings;
 import io.rondo.protocol.host.Event;
 import io.rondo.protocol.host.Observer;
@@ -132,10 +133,10 @@ public final class ArchiveSource {
         markSealed(message.epoch(), List.of(message.interval()));
     }
 
-    /** Null unless this replica of {@code rangeIndex} is current and preferred. */
-    public @Nullable BaseScan startBaseScan(int rangeIndex) {
+    /** Null unless this replica of {@code rangeIndex} is current and preferred. A brief suspicion must not cause a second copy, so the host judges which nodes are down. */
+    public @Nullable BaseScan startBaseScan(int rangeIndex, IntPredicate isDown) {
         RangeState range = state.findRange(rangeIndex);
-        return range != null && range.isCurrent() && findPreferredReplica(rangeIndex) == self.getNodeId()
+        return range != null && range.isCurrent() && findPreferredReplica(rangeIndex, isDown) == self.getNodeId()
                 ? new BaseScan(ring, state, range, settings.chunkBytes())
                 : null;
     }
@@ -171,14 +172,15 @@ public final class ArchiveSource {
         return overdue;
     }
 
-    /** The first voter that is not suspected, in an order that depends on the range. This node if there is none. */
-    private int findPreferredReplica(int range) {
-        NodeSet voters = ring.getShards(range).voters();
+    private int findPreferredReplica(int range) { return findPreferredReplica(range, failureDetector::isSuspected); }
+
+/** The first voter that is not down, in an order that depends on the range. This node if there is none. */
+    private int findPreferredReplica(int range, IntPredicate isDown) { NodeSet voters = ring.getShards(range).voters();
         // The index itself would give all ranges of a loop to one node if there are as many loops as voters.
         int firstIndex = Math.floorMod(HashCommon.mix(range), voters.size());
         for (int offset = 0; offset < voters.size(); offset++) {
             int nodeId = voters.get((firstIndex + offset) % voters.size());
-            if (!failureDetector.isSuspected(nodeId)) {
+            if (nodeId == self.getNodeId() || !isDown.test(nodeId)) {
                 return nodeId;
             }
         }

@@ -165,7 +165,7 @@ public final class SimulatedArchive {
 
     private void startBase(EngineLoop loop, ArchiveSource source) {
         BaseScan scan = source.startBaseScan(
-                random.nextInt(environment.parameters().ranges().getCount()));
+                random.nextInt(environment.parameters().ranges().getCount()), _ -> true);
         if (scan != null) {
             continueBase(loop, scan, new ArrayList<>());
         }
