@@ -17,9 +17,16 @@ import java.util.Map;
 public final class S3Server implements AutoCloseable {
     public static final String BUCKET = "archive";
 
+    private enum Service {
+        MASTER,
+        VOLUME,
+        FILER,
+        S3
+    }
+
     private static final String ACCESS_KEY = "test-access-key";
     private static final String SECRET_KEY = "test-secret-key";
-    private static final int S3_PORT = 8333;
+    private static final int FIRST_PORT = 20_000;
     private static final int RESERVATION_PORT = 8332;
     private static final Duration START_TIMEOUT = Duration.ofMinutes(2);
 
@@ -34,7 +41,11 @@ public final class S3Server implements AutoCloseable {
         this.directory = Files.createDirectories(directory);
         process = startProcess();
         Path script = Files.writeString(directory.resolve("create-bucket"), "s3.bucket.create -name " + BUCKET + "\n");
-        createProcessBuilder(List.of(executable, "shell", "-master=" + host + ":9333", "-filer=" + host + ":8888"))
+        createProcessBuilder(List.of(
+                        executable,
+                        "shell",
+                        "-master=" + host + ":" + getPort(Service.MASTER),
+                        "-filer=" + host + ":" + getPort(Service.FILER)))
                 .redirectInput(script.toFile())
                 .start()
                 .waitFor();
@@ -44,7 +55,7 @@ public final class S3Server implements AutoCloseable {
     public Map<String, String> getSystemProperties() {
         return Map.of(
                 "aws.endpointUrlS3",
-                "http://" + host + ":" + S3_PORT,
+                "http://" + host + ":" + getPort(Service.S3),
                 "aws.region",
                 "us-east-1",
                 "aws.accessKeyId",
@@ -77,6 +88,10 @@ public final class S3Server implements AutoCloseable {
                         "-dir=" + directory,
                         "-ip=" + host,
                         "-ip.bind=" + host,
+                        "-master.port=" + getPort(Service.MASTER),
+                        "-volume.port=" + getPort(Service.VOLUME),
+                        "-filer.port=" + getPort(Service.FILER),
+                        "-s3.port=" + getPort(Service.S3),
                         "-master.telemetry=false",
                         "-master.peers=none",
                         "-master.volumeSizeLimitMB=256",
@@ -113,13 +128,19 @@ public final class S3Server implements AutoCloseable {
         return builder;
     }
 
+    /** The services reach each other through Unix sockets in /tmp that are named by port, so concurrent servers need distinct ports. */
+    private int getPort(Service service) {
+        int hostNumber = Byte.toUnsignedInt(reservation.getInetAddress().getAddress()[3]);
+        return FIRST_PORT + hostNumber * Service.values().length + service.ordinal();
+    }
+
     private Path getLogFile() {
         return directory.resolve("server.log");
     }
 
     private boolean isListening() {
         try (Socket socket = new Socket()) {
-            socket.connect(new InetSocketAddress(host, S3_PORT));
+            socket.connect(new InetSocketAddress(host, getPort(Service.S3)));
             return true;
         } catch (IOException e) {
             return false;

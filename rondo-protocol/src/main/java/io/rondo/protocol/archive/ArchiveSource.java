@@ -1,6 +1,5 @@
 package io.rondo.protocol.archive;
 
-import java.util.function.IntPredicate;
 import io.rondo.protocol.Settings;
 import io.rondo.protocol.host.Event;
 import io.rondo.protocol.host.Observer;
@@ -24,6 +23,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -172,10 +172,13 @@ public final class ArchiveSource {
         return overdue;
     }
 
-    private int findPreferredReplica(int range) { return findPreferredReplica(range, failureDetector::isSuspected); }
+    private int findPreferredReplica(int range) {
+        return findPreferredReplica(range, failureDetector::isSuspected);
+    }
 
-/** The first voter that is not down, in an order that depends on the range. This node if there is none. */
-    private int findPreferredReplica(int range, IntPredicate isDown) { NodeSet voters = ring.getShards(range).voters();
+    /** The first voter that is not down, in an order that depends on the range. This node if there is none. */
+    private int findPreferredReplica(int range, IntPredicate isDown) {
+        NodeSet voters = ring.getShards(range).voters();
         // The index itself would give all ranges of a loop to one node if there are as many loops as voters.
         int firstIndex = Math.floorMod(HashCommon.mix(range), voters.size());
         for (int offset = 0; offset < voters.size(); offset++) {

@@ -81,7 +81,9 @@ final class BaseWriter {
     /** Returns the size of the rows, or 0 if the range is left to another replica. */
     private long writeBase(int range) throws IOException, InterruptedException {
         Optional<BaseScan> scan = this.<Optional<BaseScan>>askOwner(
-                range, (source, result) -> result.accept(Optional.ofNullable(source.startBaseScan(range, nodeId -> !context.membership().getHealth(nodeId).isUp()))));
+                range,
+                (source, result) -> result.accept(Optional.ofNullable(source.startBaseScan(
+                        range, nodeId -> !context.membership().getHealth(nodeId).isUp()))));
         if (scan.isEmpty()) {
             return 0;
         }
