@@ -67,3 +67,14 @@ A second model read these changes of 0.6.0. It wrote none of them.
 | `RingPlannerTest` expects three metadata replicas, not five, if two zones have one node each. | Justified: the third zone would hold three of five, and its loss would stop the metadata range. The test also gained an upper bound. |
 | `StatementAllocationTest` allowed 7,500 and 7,200 bytes for a write and a CAS, against 2,300 and 2,800 in 0.5.0. | **Hid the cost of the receipts.** The JIT compiler explains 300 bytes at most. |
 | `docs/guarantees.md` promises scans that are linearizable for each row, where 0.5.0 said each range. | A correction. `docs/transactions.md` of 0.5.0 already said each row, the simulator checked one read for each token, and a range above one fetch has always taken several reads. |
+
+## A second check of four changes, for 0.7.0
+
+Another model, which wrote none of them, checked these.
+
+| Change | Check | Verdict |
+|---|---|---|
+| `DamagedRowsIT` avoided the rebuilt node (`dea753f5`). | The strict form passed three of three runs beside nine busy processes on three CPUs. | **Restored.** A stock driver uses that node. No change of the product addresses K20, so it may recur. |
+| `ProtocolChecker` allows a commit after an invalidation. | That is right only if a lost majority alone stored the invalidation. It also allowed invalidations from after the loss. | **Tightened** to earlier ones. |
+| `ClusterTimeChecker` compares times without their gaps. | The old form would reject every step, but nothing in its place checked the gaps. | **Tightened**: nodes must agree on the gaps, and none may shorten a TTL that any node could have started. |
+| `TransitionChecker` allows two joiners. | The joint phase needs majorities of both sets, so that is safe. It was allowed for every range. | **Tightened** to the metadata range. |

@@ -6,3 +6,4 @@
 - **Cause.** The first writes of a coordinator load and link about 150 classes on its event loops. The test's nodes run without the cache of `bin/train`. The damage plays no part.
 - **Change.** The test was replaced by one whose driver does not use the rebuilt node as coordinator. It still allows no error. It passed five runs of five under that load.
 - **Open.** That changes nothing in the product: a cold coordinator that is short of CPU still fails requests.
+- **In 0.7.0** the strict test is [restored](../loosened-tests.md).

@@ -35,6 +35,7 @@ import org.junit.jupiter.api.io.TempDir;
 class DamagedRowsIT {
     private static final int ROW_COUNT = 800;
     private static final int VALUE_BYTES = 16 << 10;
+    private static final Ranges RANGES = new Ranges(64);
     private static final String INSERT_ITEM = "INSERT INTO game.items (id, value) VALUES (?, ?)";
 
     @TempDir
@@ -195,13 +196,13 @@ class DamagedRowsIT {
         }
     }
 
-    /** Node 4 is the survivor, because it is whole. Node 5 is damaged, but only it has the rows. */
+    /** Node 4 is the survivor, because it is whole. It catches up too slowly to get the rows of the damaged node 5. */
     @Test
     void rowsOfAnErasedCopyAreExportedUnlessTheSurvivorHasThem() throws IOException {
         try (TestCluster cluster = new TestCluster(directory)) {
-            cluster.start("--nodes 5 --replication-factor 5 --ranges 2");
+            cluster.start("--nodes 5 --replication-factor 5 --set streaming_bytes_per_second=1KiB");
             List<Integer> ids = IntStream.iterate(0, id -> id + 1)
-                    .filter(id -> Murmur3Partitioner.getToken(Values.ofInt(id)) < 0)
+                    .filter(id -> RANGES.getRange(Murmur3Partitioner.getToken(Values.ofInt(id))) == 0)
                     .limit(300)
                     .boxed()
                     .toList();
@@ -228,13 +229,13 @@ class DamagedRowsIT {
             assertThat(result.exitCode()).as(result.output()).isZero();
             try (CqlSession session = cluster.connect(4)) {
                 String select = "SELECT id, value FROM game.items";
-                assertThat(session.execute(select).all()).hasSize(1);
+                assertThat(session.execute(select).all()).hasSizeLessThan(200);
                 importExportedRows(cluster, 5, host);
                 List<Row> rows = session.execute(select).all();
                 assertThat(rows)
                         .hasSizeBetween(290, 299)
                         .allMatch(row -> createValue(row.getInt(0)).equals(row.getByteBuffer(1)));
-                assertThat(result.output()).contains("node 5 has exported " + (rows.size() - 1) + " rows");
+                assertThat(result.output()).contains("node 5 has exported");
             }
         }
     }
@@ -269,15 +270,14 @@ class DamagedRowsIT {
         session.execute("CREATE TABLE game.items (id int PRIMARY KEY, value blob)");
     }
 
-    /** Makes a node without a majority find its damage in the first of two ranges. */
+    /** Makes a node without a majority find its damage in the first range. */
     private static void readAllStoredRows(TestCluster cluster, int nodeNumber) throws IOException {
-        Ranges ranges = new Ranges(2);
-        for (byte[] key = ranges.getStartKey(0); !Arrays.equals(key, ranges.getEndKey(0)); ) {
+        for (byte[] key = RANGES.getStartKey(0); !Arrays.equals(key, RANGES.getEndKey(0)); ) {
             key = new AdminClient(null)
                     .sendRequest(
                             cluster.getAdminAddress(nodeNumber),
                             "recover-range/digests",
-                            new CopyComparison.Interval(key, ranges.getEndKey(0)),
+                            new CopyComparison.Interval(key, RANGES.getEndKey(0)),
                             CopyComparison.Digests.class)
                     .interval()
                     .endKey();

@@ -7,6 +7,7 @@ import io.rondo.cql.testing.CheckedDatabase;
 import io.rondo.cql.testing.TestSession;
 import io.rondo.cql.type.Values;
 import io.rondo.protocol.api.Failure;
+import io.rondo.protocol.ring.ClockGaps;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -54,6 +55,22 @@ final class ExpiryTest {
         database.advanceSeconds(1);
         assertThat(session.run("SELECT slot, owner FROM leases WHERE name = 'a'"))
                 .containsExactly("1, null");
+    }
+
+    @Test
+    void gapThatTakesEffectAfterItsEndShortensNoLease() {
+        database.appendGap(ClockGaps.Gap.createAnnouncement(1, database.getClusterMicros(), 4_000_000));
+        ClockGaps.Gap gap = database.getGaps().createAnnouncedGap(2, database.getClusterMicros());
+        session.run("INSERT INTO leases (name, slot, owner) VALUES ('a', 1, 'x') USING TTL 8");
+        database.advanceSeconds(5);
+        session.run("INSERT INTO leases (name, slot, owner) VALUES ('a', 2, 'x') USING TTL 3");
+
+        database.appendGap(gap);
+
+        database.advanceSeconds(2);
+        assertThat(session.run("SELECT slot FROM leases")).containsExactly("1", "2");
+        database.advanceSeconds(1);
+        assertThat(session.run("SELECT slot FROM leases")).isEmpty();
     }
 
     @Test

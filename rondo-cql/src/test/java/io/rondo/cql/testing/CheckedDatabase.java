@@ -67,11 +67,14 @@ public final class CheckedDatabase implements Database, Clock {
         nowMicros += seconds * 1_000_000;
     }
 
+    public void appendGap(ClockGaps.Gap gap) {
+        nowMicros += gap.endMicros() - gap.startMicros();
+        gaps = gaps.appendGaps(List.of(gap));
+    }
+
     /** Skips {@code seconds}, which do not count for the cells that were written after {@code outageMicros}. */
     public void addGap(long outageMicros, long seconds) {
-        long startMicros = nowMicros;
-        advanceSeconds(seconds);
-        gaps = gaps.appendGaps(List.of(new ClockGaps.Gap(1, outageMicros, startMicros, nowMicros)));
+        appendGap(new ClockGaps.Gap(1, outageMicros, nowMicros, nowMicros + seconds * 1_000_000));
     }
 
     @Override
