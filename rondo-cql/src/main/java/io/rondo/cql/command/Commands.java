@@ -8,17 +8,11 @@ import io.rondo.protocol.api.Command;
 import io.rondo.protocol.bytes.ByteReader;
 import io.rondo.protocol.bytes.ByteWriter;
 
-/** The first byte of each encoded command, and the decoder. A changed format takes a new tag. */
+/** The first byte of each encoded command, and the decoder. A changed format takes a new tag, and none of the {@link RetiredCommands}. */
 public final class Commands {
-    static final int WRITE = 1;
     static final int READ = 2;
-    static final int STATUS_BEFORE_UPGRADE = 3;
-    static final int UNRECORDED_RECLAIM = 4;
     static final int STATUS = 8;
-    static final int RECLAIM = 9;
     static final int PRUNE = 10;
-
-    /** A {@link #WRITE} with limits on its work, which releases before 0.6.0 do not know. */
     static final int BOUNDED_WRITE = 11;
 
     static final int BOUNDED = 12;
@@ -33,18 +27,16 @@ public final class Commands {
         ByteReader reader = new ByteReader(encoded);
         int tag = reader.readByte();
         return switch (tag) {
-            case WRITE, BOUNDED_WRITE -> WriteCommand.read(reader, encoded);
+            case BOUNDED_WRITE -> WriteCommand.read(reader, encoded);
             case CheckedCommand.TAG -> CheckedCommand.read(reader, encoded, Commands::decodeCheckableWrite);
             case StatementGroupCommand.TAG, StatementGroupCommand.RECEIPT_KEY_TAG ->
                 StatementGroupCommand.read(reader, tag);
             case BOUNDED -> BoundedCommand.read(reader);
             case READ -> ReadCommand.read(reader);
-            case STATUS_BEFORE_UPGRADE -> StatusCommand.readBeforeUpgrade(reader);
-            case UNRECORDED_RECLAIM -> UnrecordedReclaimCommand.read(reader);
             case STATUS -> StatusCommand.read(reader);
-            case RECLAIM, TTL_CLAMPING_RECLAIM -> ReclaimCommand.read(reader, tag == TTL_CLAMPING_RECLAIM);
+            case TTL_CLAMPING_RECLAIM -> ReclaimCommand.read(reader, true);
             case PRUNE -> PruneCommand.read(reader);
-            default -> throw new IllegalArgumentException("Unknown command tag " + tag);
+            default -> RetiredCommands.decode(tag, reader, encoded);
         };
     }
 

@@ -73,8 +73,8 @@ public record ReclaimCommand(
 
     @Override
     public byte[] encode() {
-        ByteWriter writer =
-                Writers.create(1024).writeByte(clampsOnlyTtlCells ? Commands.TTL_CLAMPING_RECLAIM : Commands.RECLAIM);
+        ByteWriter writer = Writers.create(1024)
+                .writeByte(clampsOnlyTtlCells ? Commands.TTL_CLAMPING_RECLAIM : RetiredCommands.RECLAIM);
         for (List<Span> spans : List.of(expiredRows, outcomes, retiredRows)) {
             new ReadCommand(spans).write(writer);
         }

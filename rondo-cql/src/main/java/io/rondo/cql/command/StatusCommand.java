@@ -59,7 +59,7 @@ public record StatusCommand(long token, RequestGuard guard, boolean isAbortOwned
     public byte[] encode() {
         ByteWriter writer = Writers.create(32);
         if (guard.proof() == RequestGuard.Proof.AGE_BEFORE_UPGRADE) {
-            writer.writeByte(Commands.STATUS_BEFORE_UPGRADE)
+            writer.writeByte(RetiredCommands.STATUS)
                     .writeLong(token)
                     .writeRaw(guard.id().uuid());
         } else {
@@ -76,14 +76,6 @@ public record StatusCommand(long token, RequestGuard guard, boolean isAbortOwned
                 reader.readLong(),
                 requireNonNull(RequestGuard.read(reader)),
                 reader.getRemaining() > 0 && reader.readBoolean(),
-                ANY_SCHEMA_VERSION);
-    }
-
-    static StatusCommand readBeforeUpgrade(ByteReader reader) {
-        return new StatusCommand(
-                reader.readLong(),
-                RequestGuard.createBeforeUpgrade(new RequestId(reader.readRaw(RequestId.LENGTH))),
-                false,
                 ANY_SCHEMA_VERSION);
     }
 

@@ -51,8 +51,9 @@ record UnrecordedReclaimCommand(long token, List<byte[]> keys, int[] retiredTabl
 
     @Override
     public byte[] encode() {
-        ByteWriter writer =
-                Writers.create(128).writeByte(Commands.UNRECORDED_RECLAIM).writeLong(token);
+        ByteWriter writer = Writers.create(128)
+                .writeByte(RetiredCommands.UNRECORDED_RECLAIM)
+                .writeLong(token);
         Commands.writeIds(retiredTableIds, writer.writeList(keys, (output, key) -> output.writeBytes(key)));
         return writer.writeBoolean(deletesIntervals).toArray();
     }

@@ -103,7 +103,7 @@ public final class WriteCommand implements Command {
         Arrays.setAll(tokens, index -> reader.readLong());
         RequestGuard guard = RequestGuard.read(reader);
         Fingerprint fingerprint =
-                guard == null ? Fingerprint.NONE : Fingerprint.read(reader, encoded[0] != Commands.WRITE);
+                guard == null ? Fingerprint.NONE : Fingerprint.read(reader, encoded[0] != RetiredCommands.WRITE);
         return new WriteCommand(tokens, guard, fingerprint, WriteProgram.read(reader), ANY_SCHEMA_VERSION, encoded);
     }
 

@@ -8,7 +8,6 @@ import io.rondo.cql.write.OutcomeLocator;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,8 +26,12 @@ record StatementSource(ParsedStatement parsed, @Nullable String keyspace) {
     /** The keyspace and name of each table of a write, batch or transaction. Empty for other statements. */
     Set<List<String>> getCommandTableNames() {
         SchemaScope scope = new SchemaScope(Schema.EMPTY, keyspace);
-        return Stream.ofNullable(findCommandSource())
-                .flatMap(source -> source.statement().streamParts())
+        OutcomeLocator.Source source = findCommandSource();
+        if (source == null) {
+            return Set.of();
+        }
+        return source.statement()
+                .streamParts()
                 .map(part -> List.of(
                         scope.getKeyspaceName(part.table()), part.table().name()))
                 .collect(Collectors.toSet());

@@ -6,15 +6,19 @@ import io.rondo.cql.CqlException;
 import io.rondo.cql.testing.TestSession;
 import io.rondo.protocol.api.Command;
 import io.rondo.protocol.api.MapWorkspace;
+import io.rondo.protocol.bytes.ByteReader;
+import io.rondo.protocol.bytes.ByteWriter;
 import io.rondo.protocol.ring.FeatureLevel;
 import io.rondo.protocol.row.Keys;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
@@ -23,6 +27,9 @@ import org.junit.jupiter.api.Test;
 class CommandCompatibilityTest {
     /** Computed by this test with the classes of release 0.6.0. */
     private static final String EXPECTED_DIGEST = "9c36b654310f5df68912a1dc31e3653093e313f50f061e7cf9541cf270cfa715";
+
+    /** Likewise with those of release 0.4.0. */
+    private static final String RELEASE_04_DIGEST = "8dd42a5f20ec3b85484b7216148b06e8570343903a4d5feb4e49891d9ae80d32";
 
     /** Each # is a digit from 0 to 3. */
     private static final List<String> STATEMENTS = List.of(
@@ -43,6 +50,27 @@ class CommandCompatibilityTest {
 
     @Test
     void commandsResultsAndRowsAreThoseOfThePreviousRelease() throws NoSuchAlgorithmException {
+        assertThat(digestCommands(UnaryOperator.identity())).isEqualTo(EXPECTED_DIGEST);
+    }
+
+    @Test
+    void commandsInAJournalOfRelease04ExecuteAsInThatRelease() throws NoSuchAlgorithmException {
+        assertThat(digestCommands(CommandCompatibilityTest::convertToRelease04)).isEqualTo(RELEASE_04_DIGEST);
+    }
+
+    private static Command convertToRelease04(Command command) {
+        ByteReader reader = new ByteReader(command.encode(), 1);
+        long[] tokens = new long[reader.readCount()];
+        Arrays.setAll(tokens, _ -> reader.readLong());
+        ByteWriter writer = new ByteWriter().writeByte(RetiredCommands.WRITE).writeLongs(tokens);
+        RequestGuard.write(
+                RequestGuard.createBeforeUpgrade(RequestGuard.read(reader).id()), writer);
+        writer.writeLong(Fingerprint.read(reader, true).legacyHash());
+        WriteProgram.read(reader).withResultContext(null).write(writer);
+        return Commands.decode(writer.toArray());
+    }
+
+    private static String digestCommands(UnaryOperator<Command> conversion) throws NoSuchAlgorithmException {
         MessageDigest digest = MessageDigest.getInstance("SHA-256");
         MapWorkspace workspace = new MapWorkspace(new TreeMap<>(Keys.ORDER));
         TestSession session = new TestSession(
@@ -51,7 +79,8 @@ class CommandCompatibilityTest {
         session.setFeatureLevel(FeatureLevel.PREVIOUS);
         long timestampMicros = session.getDatabase().getClusterMicros();
         runRandomBatches(session);
-        for (Command command : session.getDatabase().getCommands()) {
+        for (Command command :
+                session.getDatabase().getCommands().stream().map(conversion).toList()) {
             timestampMicros += 100_000;
             digest.update(command.encode());
             digest.update(command.execute(workspace, timestampMicros));
@@ -61,7 +90,7 @@ class CommandCompatibilityTest {
             });
         }
         assertThat(session.getDatabase().getCommands()).hasSize(1000);
-        assertThat(HexFormat.of().formatHex(digest.digest())).isEqualTo(EXPECTED_DIGEST);
+        return HexFormat.of().formatHex(digest.digest());
     }
 
     private static void runRandomBatches(TestSession session) {

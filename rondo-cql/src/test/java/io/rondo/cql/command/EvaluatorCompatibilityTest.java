@@ -55,7 +55,8 @@ final class EvaluatorCompatibilityTest {
         ProgramGenerator generator = new ProgramGenerator(1, keyCount, maxElementCount, maxBlobBytes);
         ChecksumWorkspace workspace = new ChecksumWorkspace(new TreeMap<>(Keys.ORDER), new CRC32C());
         for (int index = 0; index < programCount; index++) {
-            ByteWriter writer = new ByteWriter().writeByte(Commands.WRITE).writeLongs(new long[1]);
+            ByteWriter writer =
+                    new ByteWriter().writeByte(RetiredCommands.WRITE).writeLongs(new long[1]);
             RequestGuard.write(null, writer);
             generator.generateProgram().write(writer);
             byte[] result =
