@@ -124,6 +124,12 @@ public final class CheckedCommand implements Command {
     }
 
     @Override
+    public boolean readsOnDemand() {
+        return write.getCommand().readsOnDemand()
+                && rowReadCount == write.getCommand().getReads().size();
+    }
+
+    @Override
     public boolean startsTtl() {
         return write.getCommand().startsTtl();
     }

@@ -92,6 +92,16 @@ public final class DeferredWrites implements Workspace {
     }
 
     @Override
+    public Page scanOnDemand(Span span) {
+        return workspace.scanOnDemand(span);
+    }
+
+    @Override
+    public boolean lacksRows() {
+        return workspace.lacksRows();
+    }
+
+    @Override
     public void addSteps(long stepCount) {
         workspace.addSteps(stepCount);
     }

@@ -7,14 +7,12 @@ import io.rondo.cql.CqlException;
 import io.rondo.cql.command.Operand;
 import io.rondo.cql.command.RowLocator;
 import io.rondo.cql.command.RowLocator.KeyRestriction;
-import io.rondo.cql.row.Limits;
 import io.rondo.cql.row.Slice;
 import io.rondo.cql.schema.Column;
 import io.rondo.cql.syntax.Relation.Operator;
 import io.rondo.cql.term.Bindings;
 import io.rondo.cql.term.Term;
 import io.rondo.protocol.bytes.ByteView;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -32,28 +30,23 @@ public final class ComputedKeys {
         if (streamRestrictions(clustering).anyMatch(Restriction::isTuple)) {
             throw createTupleError();
         }
+        // Two of the values could name one row, whose arithmetic would then apply twice.
+        if (streamRestrictions(clustering)
+                .map(Restriction::operands)
+                .anyMatch(operands -> operands.isList() || operands.terms().size() != 1)) {
+            throw unsupported(
+                    "IN on a clustering key that depends on a stored value; write one statement for each row");
+        }
     }
 
-    /** One locator for each combination of the values of IN. */
+    /** The one locator of restrictions that have passed {@link #checkLocatable}. */
     public static List<RowLocator> bindLocators(
             ClusteringRestrictions clustering, RowLocator.Kind kind, Bindings bindings) {
-        List<List<KeyRestriction>> combinations = List.of(List.of());
-        for (Restriction restriction : streamRestrictions(clustering).toList()) {
-            List<KeyRestriction> alternatives = bindAlternatives(restriction, bindings);
-            long rowCount = (long) combinations.size() * alternatives.size();
-            Limits.check("number of rows that IN selects", rowCount, Limits.MAX_LOCATED_ROWS);
-            List<List<KeyRestriction>> extended = new ArrayList<>((int) rowCount);
-            for (List<KeyRestriction> prefix : combinations) {
-                for (KeyRestriction alternative : alternatives) {
-                    extended.add(new ArrayList<>(prefix));
-                    extended.getLast().add(alternative);
-                }
-            }
-            combinations = extended;
-        }
-        return combinations.stream()
-                .map(restrictions -> new RowLocator(kind, restrictions))
-                .toList();
+        return List.of(new RowLocator(
+                kind,
+                streamRestrictions(clustering)
+                        .map(restriction -> bindRestriction(restriction, bindings))
+                        .toList()));
     }
 
     /** The replicas of a request must be known before it reads anything. */
@@ -71,21 +64,15 @@ public final class ComputedKeys {
                 "a multi-column relation together with a stored value or LIMIT 1; restrict each column by itself");
     }
 
-    private static List<KeyRestriction> bindAlternatives(Restriction restriction, Bindings bindings) {
+    private static KeyRestriction bindRestriction(Restriction restriction, Bindings bindings) {
         Column column = restriction.getFirstColumn();
-        Operator operator = restriction.isEnumeration() ? Operator.EQUAL : restriction.operator();
-        List<KeyRestriction> alternatives = new ArrayList<>(1);
-        for (Operand value : restriction.operands().bind(bindings, column.name())) {
-            if (value instanceof Operand.Constant) {
-                // Decoding the command encodes this value, and must not fail.
-                Slice.append(
-                        new byte[0],
-                        column,
-                        Term.checkPresent(ByteView.toNullableArray(value.constant()), column.name()));
-            }
-            alternatives.add(new KeyRestriction(column, operator, value));
+        Operand value = restriction.operands().bind(bindings, column.name()).getFirst();
+        if (value instanceof Operand.Constant) {
+            // Decoding the command encodes this value, and must not fail.
+            Slice.append(
+                    new byte[0], column, Term.checkPresent(ByteView.toNullableArray(value.constant()), column.name()));
         }
-        return alternatives;
+        return new KeyRestriction(column, restriction.isEnumeration() ? Operator.EQUAL : restriction.operator(), value);
     }
 
     private static boolean isDeferred(Restriction restriction) {

@@ -56,7 +56,7 @@ public final class RequestGenerator {
         int argument = switch (kind) {
             case COMPARE_AND_SET -> lastWriterId == null || random.nextChance(0.3) ? TestRows.NO_WRITER : lastWriterId;
             case PUT -> (int) random.nextLogUniform(1, 300);
-            case DELETE_INTERVAL, SCAN -> random.nextInt(4);
+            case DELETE_INTERVAL, SCAN, POP, FOLLOW -> random.nextInt(4);
             case APPEND, DELETE, GET -> 0;
         };
         return new Statement(kind, token, rowIndex, argument);

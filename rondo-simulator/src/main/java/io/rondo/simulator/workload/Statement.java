@@ -23,11 +23,19 @@ public record Statement(Kind kind, long token, int rowIndex, int argument) {
         DELETE_INTERVAL,
         GET,
         /** Reads from the row on: all rows if {@code argument} is 0, otherwise that many, backwards if it is odd. */
-        SCAN
+        SCAN,
+        /** Reads on demand the first row from {@code rowIndex} on, or the last if {@code argument} is odd, and deletes it. */
+        POP,
+        /** Reads like {@link #POP}, and then reads on demand and writes the row that the value of that one selects. */
+        FOLLOW
     }
 
     public static Statement createAppend(long token) {
         return new Statement(Kind.APPEND, token, 1, 0);
+    }
+
+    boolean readsOnDemand() {
+        return kind == Kind.POP || kind == Kind.FOLLOW;
     }
 
     byte[] getKey() {
@@ -45,6 +53,13 @@ public record Statement(Kind kind, long token, int rowIndex, int argument) {
                         Keys.getTokenEnd(token),
                         argument % 2 == 1,
                         argument == 0 ? Span.UNLIMITED : argument,
+                        Span.UNLIMITED);
+            case POP, FOLLOW ->
+                new Span(
+                        kind == Kind.POP ? getKey() : TestRows.getKey(token, 1),
+                        TestRows.getKey(token, TestRows.ROW_COUNT),
+                        argument % 2 == 1,
+                        1,
                         Span.UNLIMITED);
             case PUT, DELETE, DELETE_INTERVAL -> null;
         };

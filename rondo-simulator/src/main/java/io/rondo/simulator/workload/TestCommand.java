@@ -5,12 +5,15 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.rondo.protocol.api.Command;
 import io.rondo.protocol.api.Workspace;
+import io.rondo.protocol.row.Row;
 import io.rondo.protocol.row.Span;
 import io.rondo.protocol.row.Write;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -64,11 +67,20 @@ public record TestCommand(int id, List<Statement> statements) implements Command
                 .writeInt(id)
                 .writeLong(timestampMicros)
                 .writeBoolean(isApplied);
-        for (Span span : getReads()) {
-            result.writeBytes(TestRows.encode(workspace.scan(span).rows()));
+        Map<Statement, Write> dependentWrites = new HashMap<>();
+        for (Statement statement : statements) {
+            Span span = statement.getRead();
+            if (span != null) {
+                result.writeBytes(TestRows.encode(
+                        statement.readsOnDemand()
+                                ? readOnDemand(statement, span, workspace, dependentWrites)
+                                : workspace.scan(span).rows()));
+            }
         }
         for (Statement statement : statements) {
-            Write write = isApplied ? createWrite(statement, workspace) : null;
+            Write write = !isApplied
+                    ? null
+                    : statement.readsOnDemand() ? dependentWrites.get(statement) : createWrite(statement, workspace);
             if (write != null) {
                 workspace.write(write);
                 workspace.write(new Write.Put(
@@ -76,6 +88,26 @@ public record TestCommand(int id, List<Statement> statements) implements Command
             }
         }
         return ByteBufUtil.getBytes(result);
+    }
+
+    /** Returns the rows that {@code statement} reads, and adds its write to {@code writes}. */
+    private List<Row> readOnDemand(Statement statement, Span span, Workspace workspace, Map<Statement, Write> writes) {
+        List<Row> rows = new ArrayList<>(workspace.scanOnDemand(span).rows());
+        if (statement.kind() == Statement.Kind.FOLLOW) {
+            int writerId =
+                    TestRows.getWriterId(rows.isEmpty() ? null : rows.getFirst().value());
+            byte[] key = TestRows.getKey(statement.token(), 1 + Math.floorMod(writerId + id, TestRows.ROW_COUNT - 1));
+            rows.addAll(workspace.scanOnDemand(Span.ofKey(key)).rows());
+            writes.put(statement, new Write.Put(key, createValue(new byte[0])));
+        } else if (!rows.isEmpty()) {
+            writes.put(statement, new Write.Delete(rows.getFirst().key()));
+        }
+        return rows;
+    }
+
+    @Override
+    public boolean readsOnDemand() {
+        return statements.stream().noneMatch(statement -> statement.kind() == Statement.Kind.SCAN);
     }
 
     /** The negative argument of a first GET sets a limit. */
@@ -127,7 +159,7 @@ public record TestCommand(int id, List<Statement> statements) implements Command
             case DELETE_INTERVAL ->
                 new Write.DeleteInterval(
                         key, TestRows.getKey(statement.token(), statement.rowIndex() + statement.argument() + 1));
-            case GET, SCAN -> null;
+            case GET, SCAN, POP, FOLLOW -> null;
         };
     }
 

@@ -33,10 +33,15 @@ public record VersionedCommand(TestCommand command, long schemaVersion, boolean 
     }
 
     @Override
+    public boolean readsOnDemand() {
+        return command.readsOnDemand();
+    }
+
+    @Override
     public boolean addsData() {
         return command.statements().stream().anyMatch(statement -> switch (statement.kind()) {
-            case APPEND, COMPARE_AND_SET, PUT -> true;
-            case DELETE, DELETE_INTERVAL, GET, SCAN -> false;
+            case APPEND, COMPARE_AND_SET, PUT, FOLLOW -> true;
+            case DELETE, DELETE_INTERVAL, GET, SCAN, POP -> false;
         });
     }
 
