@@ -51,8 +51,9 @@ final class LimitStatements {
         addReadShapes();
         addConstraintShapes();
         addReturningShapes();
+        addConditionShapes();
+        addStoredValueShapes();
     }
-        addReadShapes(); addConditionShapes(); addStoredValueShapes(); }
 
     Set<String> getShapeNames() {
         return shapes.keySet();
@@ -237,23 +238,60 @@ final class LimitStatements {
 
     private void addConditionShapes() {
         String delete = "DELETE FROM large WHERE k = -1 IF ";
-        shapes.put("logic: many alternatives", () -> createQuery(delete + "k < 0 OR ".repeat(chooseSize(MAX_TOKEN_COUNT / 4)) + "k < 0"));
-        shapes.put("logic: nested negations", () -> createQuery(delete + (nest("NOT (", "k = 0", ")", chooseSize(32)) + " AND ").repeat(chooseSize(MAX_TOKEN_COUNT / 100)) + "k = 0"));
-        shapes.put("logic: long first operand", () -> createQuery(delete + nest("(", "[" + join("k", chooseSize(MAX_TOKEN_COUNT / 2)) + "] = [1]", ")", 31)));
-        shapes.put("logic: many branches", () -> createTransaction("SELECT a.k; IF a.k = 1 THEN " + "ELSE IF a.t + a.t = '' THEN ".repeat(chooseSize(MAX_TOKEN_COUNT / 12)) + "END IF"));
+        shapes.put(
+                "logic: many alternatives",
+                () -> createQuery(delete + "k < 0 OR ".repeat(chooseSize(MAX_TOKEN_COUNT / 4)) + "k < 0"));
+        shapes.put(
+                "logic: nested negations",
+                () -> createQuery(delete
+                        + (nest("NOT (", "k = 0", ")", chooseSize(32)) + " AND ")
+                                .repeat(chooseSize(MAX_TOKEN_COUNT / 100))
+                        + "k = 0"));
+        shapes.put(
+                "logic: long first operand",
+                () -> createQuery(delete
+                        + nest("(", "[" + join("k", chooseSize(MAX_TOKEN_COUNT / 2)) + "] = [1]", ")", 31)));
+        shapes.put(
+                "logic: many branches",
+                () -> createTransaction("SELECT a.k; IF a.k = 1 THEN "
+                        + "ELSE IF a.t + a.t = '' THEN ".repeat(chooseSize(MAX_TOKEN_COUNT / 12)) + "END IF"));
     }
 
     private void addStoredValueShapes() {
         for (String value : List.of("a.t + a.t", "map_keys(a.m)", "{a.v, a.v, a.v}", "a.m[a.k]")) {
-            shapes.put("logic: many of " + value, () -> createTransaction("SELECT " + join(value, chooseSize(MAX_TOKEN_COUNT / 14)) + ";"));
+            shapes.put(
+                    "logic: many of " + value,
+                    () -> createTransaction("SELECT " + join(value, chooseSize(MAX_TOKEN_COUNT / 14)) + ";"));
         }
-        shapes.put("logic: nested values", () -> createTransaction("SELECT " + nest("(a.v, a.v, a.v, ", "a.v", ")", chooseSize(31)) + ";"));
-        shapes.put("logic: doubled value", () -> createTransaction("UPDATE large SET t = 'a' WHERE k = -3;" + "UPDATE large SET t = t + t WHERE k = -3;".repeat(chooseSize(8000))));
-        shapes.put("logic: growing list", () -> createTransaction("UPDATE items SET l += [collection_count(l)] WHERE k = 0 AND c = 1;".repeat(chooseSize(8000))));
-        shapes.put("logic: first rows", () -> createTransaction(join("LET b%1$d = (SELECT * FROM items WHERE k = 0 AND c > a.k + 60 * %1$d LIMIT 1);", chooseSize(Limits.MAX_LOCATED_ROWS)).replace(",", "") + " SELECT b0.c;"));
-        shapes.put("logic: computed keys", () -> createTransaction("DELETE FROM deep WHERE k = 1 AND c0 = int_as_blob(a.k) AND c1 > a.v;".repeat(chooseSize(7000))));
-        shapes.put("logic: many SELECTs", () -> createTransaction("SELECT * FROM items WHERE k = 0;".repeat(chooseSize(MAX_TOKEN_COUNT / 9))));
-        shapes.put("logic: few SELECTs", () -> createTransaction(("SELECT " + join("c", 1000) + " FROM items WHERE k = 0;").repeat(chooseSize(20))));
+        shapes.put(
+                "logic: nested values",
+                () -> createTransaction("SELECT " + nest("(a.v, a.v, a.v, ", "a.v", ")", chooseSize(31)) + ";"));
+        shapes.put(
+                "logic: doubled value",
+                () -> createTransaction("UPDATE large SET t = 'a' WHERE k = -3;"
+                        + "UPDATE large SET t = t + t WHERE k = -3;".repeat(chooseSize(8000))));
+        shapes.put(
+                "logic: growing list",
+                () -> createTransaction(
+                        "UPDATE items SET l += [collection_count(l)] WHERE k = 0 AND c = 1;".repeat(chooseSize(8000))));
+        shapes.put(
+                "logic: first rows",
+                () -> createTransaction(join(
+                                        "LET b%1$d = (SELECT * FROM items WHERE k = 0 AND c > a.k + 60 * %1$d LIMIT 1);",
+                                        chooseSize(Limits.MAX_LOCATED_ROWS))
+                                .replace(",", "")
+                        + " SELECT b0.c;"));
+        shapes.put(
+                "logic: computed keys",
+                () -> createTransaction("DELETE FROM deep WHERE k = 1 AND c0 = int_as_blob(a.k) AND c1 > a.v;"
+                        .repeat(chooseSize(7000))));
+        shapes.put(
+                "logic: many SELECTs",
+                () -> createTransaction("SELECT * FROM items WHERE k = 0;".repeat(chooseSize(MAX_TOKEN_COUNT / 9))));
+        shapes.put(
+                "logic: few SELECTs",
+                () -> createTransaction(
+                        ("SELECT " + join("c", 1000) + " FROM items WHERE k = 0;").repeat(chooseSize(20))));
     }
 
     private static Message createTransaction(String body) {

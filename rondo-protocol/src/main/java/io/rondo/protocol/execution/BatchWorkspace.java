@@ -121,8 +121,7 @@ final class BatchWorkspace implements Workspace {
     void mergeWrites() {
         rows.clear();
         rows.putAll(storedRows);
-        intervalDeletes.forEach(write -> write.applyTo(rows));
-        keyWrites.values().forEach(write -> write.applyTo(rows));
+        getWrites().forEach(write -> write.applyTo(rows));
     }
 
     private LoadedKeys startReadingOnDemand() {

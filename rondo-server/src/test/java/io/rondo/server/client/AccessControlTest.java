@@ -373,6 +373,9 @@ class AccessControlTest {
             strings = {
                 "BEGIN BATCH USING REQUEST_ID now() UPDATE ks.t SET v = v + 5 WHERE k = 7; UPDATE ks.t SET v = v / 0 WHERE k = 7 APPLY BATCH",
                 "BEGIN TRANSACTION USING REQUEST_ID now() UPDATE ks.t SET v += 2147483647 WHERE k = 7; COMMIT TRANSACTION",
+                "UPDATE ks.t USING TTL -v SET l = [] WHERE k = 7",
+                "UPDATE ks.t USING REQUEST_ID now() SET v = 1 / (coalesce(v, 0) - 1) WHERE k = 7",
+                "BEGIN TRANSACTION USING REQUEST_ID now() LET a = (SELECT v FROM ks.t WHERE k = 7); IF a.v = 0 THEN ELSE UPDATE ks.t SET v = 1 / (a.v - 1) WHERE k = 7; END IF COMMIT TRANSACTION",
                 "UPDATE ks.t SET l[3] = 1 WHERE k = 7",
                 "DELETE l[3] FROM ks.t WHERE k = 7"
             })
