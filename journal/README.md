@@ -16,6 +16,7 @@ versions are measured against it.
 - [The client pipeline](client-pipeline.md)
 - [Statements on bytes](statements-on-bytes.md)
 - [Snapshots of named partitions, and arithmetic in batches](snapshots-and-debits.md)
+- [Expressions, and reads on demand](expressions.md)
 - [The garbage collector](collector.md)
 - [One admission controller](admission.md)
 - [Admission of conflicting transactions](contention.md)
