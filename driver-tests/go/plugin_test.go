@@ -4,6 +4,7 @@ package drivertests
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"math"
 	"os"
@@ -204,6 +205,14 @@ func TestUnknownOutcomeHasATransactionIDAndAStatus(t *testing.T) {
 
 	query = f.session.Query(credit, f.createWallet("closed", 0)).RetryPolicy(&gocql.SimpleRetryPolicy{NumRetries: 1})
 	f.assertUnknownOutcome(query.Exec(), rondo.Applied)
+}
+
+func TestRequestIDHasTheTimeOfTheCluster(t *testing.T) {
+	f := createFixture(t)
+	f.session.ResendTimeout = 0
+	id := f.assertUnknownOutcome(f.session.Query(credit, f.createWallet("lost", 0)).Exec(), rondo.Aborted).RequestID
+	idTime := time.UnixMilli(int64(binary.BigEndian.Uint64(id[:]) >> 16))
+	f.assertEqual(time.Since(idTime).Round(time.Hour), time.Hour)
 }
 
 func TestContextEndsTheResends(t *testing.T) {

@@ -11,17 +11,20 @@ A request selects its fault by the text `fault:NAME:` anywhere in its statement 
 - `payload`: the request gets Overloaded unless it has the custom payload `trace`.
 
 Copies are frames with the same request ID, or else with the same text and values.
+The proxy also reports the cluster's time an hour early, so that a test can tell which clock has dated an ID.
 """
 
 import asyncio
 import os
 import re
+import uuid
 
 from resends import frames
 from resends.proxy import Connection, Proxy
 
 _FAULT = re.compile(rb"fault:(\w+):")
 _MODE_IDENTIFY = b"\x02"
+_HOUR_TICKS = 3600 * 10_000_000
 
 _seen_requests: set[object] = set()
 
@@ -50,8 +53,18 @@ async def inject_fault(connection: Connection, request: frames.Request) -> None:
         connection.send_response(frames.create_write_timeout(request))
 
 
+async def handle_request(connection: Connection, request: frames.Request) -> None:
+    if not request.text.startswith("SELECT now()"):
+        await inject_fault(connection, request)
+        return
+    response = await connection.call_node(request.frame)
+    ticks = uuid.UUID(bytes=response[-16:]).time - _HOUR_TICKS
+    early_time = uuid.UUID(fields=(ticks & 0xFFFF_FFFF, ticks >> 32 & 0xFFFF, ticks >> 48, 0, 0, 0), version=1)
+    connection.send_response(response[:-16] + early_time.bytes)
+
+
 async def run_proxy() -> None:
-    proxy = Proxy(os.environ["RONDO_HOSTS"].split(","), int(os.environ["RONDO_PROXY_PORT"]), inject_fault)
+    proxy = Proxy(os.environ["RONDO_HOSTS"].split(","), int(os.environ["RONDO_PROXY_PORT"]), handle_request)
     await proxy.start_listeners()
     await asyncio.Event().wait()
 

@@ -130,7 +130,7 @@ class Connection:
         self.send_response(response)
 
     async def _handle_statement(self, request: Request) -> None:
-        if "system.peers" in request.text or "system.local" in request.text:
+        if "system.peers" in request.text or ("system.local" in request.text and "now()" not in request.text):
             # The driver must reach the other nodes through the proxy too.
             response = await self.call_node(request.frame)
             node_port, proxy_port = (struct.pack(">ii", 4, port) for port in (NODE_PORT, self._proxy.port))

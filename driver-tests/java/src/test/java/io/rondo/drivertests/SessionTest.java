@@ -166,6 +166,15 @@ class SessionTest extends PluginTestBase {
     }
 
     @Test
+    void requestIdHasTheTimeOfTheCluster() {
+        UnknownOutcomeException error =
+                catchUnknownOutcome(SimpleStatement.newInstance(CREDIT, createWallet("lost", 0)));
+
+        long ageMillis = System.currentTimeMillis() - (error.getRequestId().getMostSignificantBits() >>> 16);
+        assertThat(Duration.ofMillis(ageMillis)).isCloseTo(Duration.ofHours(1), Duration.ofMinutes(10));
+    }
+
+    @Test
     void closingTheSessionEndsTheResends() {
         String player = createWallet("silent", 0);
         CompletableFuture<AsyncResultSet> write = ExactlyOnceSession.wrap(session, Duration.ofHours(1))
