@@ -47,7 +47,7 @@ class LargeInputIT {
                     assertThat(findError(session, "UPDATE ks.t SET n = 1 WHERE k = 0 AND c IN ?", rows))
                             .contains("that the request names");
                     assertThat(findError(session, "SELECT count(*) FROM ks.t WHERE k = 0 AND c IN ?", rows))
-                            .contains("for one snapshot");
+                            .isEmpty();
                     assertThat(findError(session, "SELECT n FROM ks.t WHERE k = 0 AND c IN ?", rows))
                             .isEmpty();
                 }

@@ -110,8 +110,8 @@ class RondoClientIT {
             tuple<frozen<set<tinyint>>, int, int> | 0x0000000e0000000200000001020000000101fffffffe
             set<tuple<tinyint, int>> | 0x00000002000000050000000101000000090000000101ffffffff
             set<boolean> | 0x0000000200000001020000000101
-            set<float> | 0x0000000200000004ffc00000000000043f800000
-            set<double> | 0x0000000200000008fff8000000000000000000083ff0000000000000
+            set<float> | 0x00000002000000047fc0000000000004bf800000
+            set<double> | 0x00000002000000087ff800000000000000000008bff0000000000000
             """)
     void writesAPartitionKeyWithUnsortedElements(String type, String literal) {
         String table = "game.matches" + drop;
