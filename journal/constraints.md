@@ -38,6 +38,16 @@ live node with the lowest host ID starts again from the first row. The previous 
 A failed validation removes only the constraint. Removing a column that the same statement added could lose acknowledged writes, so `ADD … NOT NULL` first reads one page, and
 is refused if the table has a row.
 
+## Cost
+
+Single runs of one node, which shared three cores with its Python client:
+
+| | |
+|---|---|
+| Validation of a million rows | 3.9 s, against 3.3 to 3.5 s for `count(*)` |
+| CPU time of the node for a conditional debit, in three alternating runs | 117 to 154 µs without a constraint, 114 to 152 with one, and 106 to 149 with `RETURNING`. The noise hides any difference. |
+| A batch of 8,000 updates of a table with 1,000 constraints | It did not finish in 8 s while each statement encoded all of them. `TableConstraints` now does that once for each table. |
+
 ## RETURNING
 
 The command computes the values and stores them in the outcome. Evaluating selectors at the coordinator would have been simpler, but a division by zero would then

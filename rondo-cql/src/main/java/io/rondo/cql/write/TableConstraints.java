@@ -58,6 +58,7 @@ record TableConstraints(List<RowConstraints> ofNewRow, List<RowConstraints> all)
     }
 
     private static List<RowConstraints> encodeConstraints(Table table, List<Constraint> constraints) {
-        return Stream.ofNullable(RowConstraints.create(table, constraints)).toList();
+        RowConstraints encoded = RowConstraints.create(table, constraints);
+        return encoded == null ? List.of() : List.of(encoded);
     }
 }
