@@ -4,17 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.datastax.oss.driver.api.core.CqlSession;
-import com.datastax.oss.driver.api.core.cql.Row;
 import com.datastax.oss.driver.api.core.cql.SimpleStatement;
 import com.datastax.oss.driver.api.core.metadata.Node;
 import io.rondo.cli.TestCluster.CommandResult;
 import io.rondo.cli.admin.StatusReport;
 import io.rondo.cli.api.AdminClient;
-import io.rondo.cql.Murmur3Partitioner;
-import io.rondo.cql.type.Values;
-import io.rondo.protocol.ring.Ranges;
 import io.rondo.server.admin.ClusterStatus;
-import io.rondo.server.admin.CopyComparison;
 import io.rondo.server.metrics.NodeStatus;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -22,12 +17,11 @@ import java.nio.ByteBuffer;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
-import java.util.List;
 import java.util.Random;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -35,7 +29,6 @@ import org.junit.jupiter.api.io.TempDir;
 class DamagedRowsIT {
     private static final int ROW_COUNT = 800;
     private static final int VALUE_BYTES = 16 << 10;
-    private static final Ranges RANGES = new Ranges(64);
     private static final String INSERT_ITEM = "INSERT INTO game.items (id, value) VALUES (?, ?)";
 
     @TempDir
@@ -172,7 +165,7 @@ class DamagedRowsIT {
                 IntStream.range(0, 100).forEach(id -> session.execute(INSERT_ITEM, id, createValue(id)));
             }
             cluster.run("stop");
-            flipBits(cluster.getNodeDirectory(1).resolve("data/rows"));
+            flipBits(cluster.getNodeDirectory(1).resolve("data/rows"), 0.5);
             cluster.run("start --set scrub_interval_ms=20");
             await().atMost(TestCluster.TIMEOUT).until(() -> cluster.readMetric(1, "rondo_damaged_rows") == 1);
 
@@ -196,46 +189,51 @@ class DamagedRowsIT {
         }
     }
 
-    /** Node 4 is the survivor, because it is whole. It catches up too slowly to get the rows of the damaged node 5. */
+    /** Each of the two remaining replicas has damage that nothing has read yet, in rows that the other has. */
     @Test
     void rowsOfAnErasedCopyAreExportedUnlessTheSurvivorHasThem() throws IOException {
         try (TestCluster cluster = new TestCluster(directory)) {
-            cluster.start("--nodes 5 --replication-factor 5 --set streaming_bytes_per_second=1KiB");
-            List<Integer> ids = IntStream.iterate(0, id -> id + 1)
-                    .filter(id -> RANGES.getRange(Murmur3Partitioner.getToken(Values.ofInt(id))) == 0)
-                    .limit(300)
-                    .boxed()
-                    .toList();
+            cluster.start(
+                    "--nodes 5 --replication-factor 5 --set scrub_interval_ms=3600000 --set sweep_interval_ms=3600000");
             try (CqlSession session = cluster.connect(1)) {
                 createItemTable(session);
-                session.execute(INSERT_ITEM, ids.getFirst(), createValue(ids.getFirst()));
+                IntStream.range(0, 100).forEach(id -> session.execute(INSERT_ITEM, id, createValue(id)));
             }
-            cluster.run("kill --node 4");
-            try (CqlSession session = cluster.connect(1)) {
-                ids.subList(1, 300).forEach(id -> session.execute(INSERT_ITEM, id, createValue(id)));
-            }
+            await().atMost(TestCluster.TIMEOUT)
+                    .until(() -> cluster.readMetric(4, "rondo_transactions_in_memory")
+                                    + cluster.readMetric(5, "rondo_transactions_in_memory")
+                            == 0);
             cluster.run("stop");
-            flipBits(cluster.getNodeDirectory(5).resolve("data/rows"));
+            flipBits(cluster.getNodeDirectory(4).resolve("data/rows"), 0.25);
+            flipBits(cluster.getNodeDirectory(5).resolve("data/rows"), 0.75);
             cluster.run("restart --node 4,5");
             String host = cluster.getHost(4);
-            Function<String, CommandResult> recover = options -> TestCluster.runRondo(
-                    ("admin recover-range --lost-nodes 1,2,3 --host " + host + options).split(" ", -1));
-            readAllStoredRows(cluster, 5);
+            String preview = "admin recover-range --lost-nodes 1,2,3 --host " + host;
             await().atMost(TestCluster.TIMEOUT)
-                    .until(() -> recover.apply("").output().contains("MAY_BE_LOST"));
+                    .until(() -> TestCluster.runRondo(preview.split(" ", -1))
+                            .output()
+                            .contains("MAY_BE_LOST"));
 
-            CommandResult result = recover.apply(" --accept-data-loss");
+            CommandResult result =
+                    TestCluster.runRondo((preview + " --accept-data-loss --accept-partial-copies").split(" ", -1));
 
             assertThat(result.exitCode()).as(result.output()).isZero();
+            assertThat(Pattern.compile("has exported (\\d+) rows")
+                            .matcher(result.output())
+                            .results()
+                            .mapToInt(match -> Integer.parseInt(match.group(1)))
+                            .sum())
+                    .isBetween(1, 10);
+            await().atMost(TestCluster.TIMEOUT)
+                    .until(() ->
+                            cluster.readMetric(4, "rondo_damaged_rows") + cluster.readMetric(5, "rondo_damaged_rows")
+                                    == 0);
+            importExportedRows(cluster, 4, host);
+            importExportedRows(cluster, 5, host);
             try (CqlSession session = cluster.connect(4)) {
-                String select = "SELECT id, value FROM game.items";
-                assertThat(session.execute(select).all()).hasSizeLessThan(200);
-                importExportedRows(cluster, 5, host);
-                List<Row> rows = session.execute(select).all();
-                assertThat(rows)
-                        .hasSizeBetween(290, 299)
+                assertThat(session.execute("SELECT id, value FROM game.items").all())
+                        .hasSize(100)
                         .allMatch(row -> createValue(row.getInt(0)).equals(row.getByteBuffer(1)));
-                assertThat(result.output()).contains("node 5 has exported");
             }
         }
     }
@@ -270,23 +268,9 @@ class DamagedRowsIT {
         session.execute("CREATE TABLE game.items (id int PRIMARY KEY, value blob)");
     }
 
-    /** Makes a node without a majority find its damage in the first range. */
-    private static void readAllStoredRows(TestCluster cluster, int nodeNumber) throws IOException {
-        for (byte[] key = RANGES.getStartKey(0); !Arrays.equals(key, RANGES.getEndKey(0)); ) {
-            key = new AdminClient(null)
-                    .sendRequest(
-                            cluster.getAdminAddress(nodeNumber),
-                            "recover-range/digests",
-                            new CopyComparison.Interval(key, RANGES.getEndKey(0)),
-                            CopyComparison.Digests.class)
-                    .interval()
-                    .endKey();
-        }
-    }
-
     private static void importExportedRows(TestCluster cluster, int nodeNumber, String host) throws IOException {
-        try (DirectoryStream<Path> files =
-                Files.newDirectoryStream(cluster.getNodeDirectory(nodeNumber).resolve("data/exported-rows"))) {
+        Path exportDirectory = cluster.getNodeDirectory(nodeNumber).resolve("data/exported-rows");
+        try (Stream<Path> files = Files.exists(exportDirectory) ? Files.list(exportDirectory) : Stream.empty()) {
             files.forEach(file -> TestCluster.runSuccessfully("shell", "--host", host, "-f", file.toString()));
         }
     }
@@ -303,7 +287,7 @@ class DamagedRowsIT {
             }
         }
         cluster.run("stop");
-        flipBits(cluster.getNodeDirectory(1).resolve("data/rows"));
+        flipBits(cluster.getNodeDirectory(1).resolve("data/rows"), 0.5);
         return counters;
     }
 
@@ -323,12 +307,12 @@ class DamagedRowsIT {
         return ByteBuffer.wrap(value);
     }
 
-    private static void flipBits(Path rowDirectory) throws IOException {
+    private static void flipBits(Path rowDirectory, double relativeOffset) throws IOException {
         try (DirectoryStream<Path> files = Files.newDirectoryStream(rowDirectory, "*.sst")) {
             for (Path file : files) {
                 byte[] bytes = Files.readAllBytes(file);
                 if (bytes.length > 8 * VALUE_BYTES) {
-                    bytes[bytes.length / 2] ^= 1;
+                    bytes[(int) (bytes.length * relativeOffset)] ^= 1;
                     Files.write(file, bytes);
                 }
             }

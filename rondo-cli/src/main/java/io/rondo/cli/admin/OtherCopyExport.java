@@ -62,10 +62,11 @@ final class OtherCopyExport {
     private void exportRanges(List<RangeLoss> losses, PrintWriter output) throws IOException {
         for (RangeLoss loss : losses) {
             for (Member holder : cluster.nodes()) {
-                if (holder.isUp() && holdsOtherCopy(holder, loss)) {
+                long exportedCount = holder.isUp() && holdsOtherCopy(holder, loss) ? exportRange(loss, holder) : 0;
+                if (exportedCount > 0) {
                     output.printf(
                             "Range %d: node %d has exported %d rows that differ from the survivor's to '%s' in its data directory%n",
-                            loss.range(), holder.id(), exportRange(loss, holder), RowExportFiles.DIRECTORY_NAME);
+                            loss.range(), holder.id(), exportedCount, RowExportFiles.DIRECTORY_NAME);
                 }
             }
         }
