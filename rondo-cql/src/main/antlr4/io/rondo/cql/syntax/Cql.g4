@@ -148,7 +148,8 @@ checkRule
     ;
 
 checkComparison
-    : operator=('=' | '!=' | '<' | '<=' | '>' | '>=' | IN | LIKE | CONTAINS) expression
+    : operator=('=' | '!=' | '<' | '<=' | '>' | '>=' | IN | LIKE | CONTAINS | '+' | '-' | '*' | '/' | '%')
+      expression (('=' | '!=' | '<' | '<=' | '>' | '>=') expression)?
     | operator=BETWEEN expression AND expression
     ;
 tableElement
@@ -169,6 +170,7 @@ alteration
     | WITH properties                                                                         # optionsAlteration
     | ALTER identifier TYPE type                                                              # typeAlteration
     | ALTER ifExists? identifier (CHECK checkRules | DROP CHECK)                              # checkAlteration
+    | ADD tableCheck                                                                          # tableCheckAlteration
     ;
 
 type : (name | SET) ('<' type (',' (type | INTEGER))* '>')? ;

@@ -75,9 +75,14 @@ final class CheckRuleBuilder {
             throw invalid("%s() in the CHECK of column %s %s comparison"
                     .formatted(kind, column, comparison == null ? "needs a" : "takes no"));
         }
-        return comparison == null
-                ? new CheckRule(kind, null, null)
-                : new CheckRule(kind, parseOperator(comparison.operator), buildConstant(comparison.expression(0)));
+        if (comparison == null) {
+            return new CheckRule(kind, null, null);
+        }
+        Operator operator = parseOperator(comparison.operator);
+        if (comparison.expression().size() > 1) {
+            throw unsupported("a chain of comparisons in a CHECK constraint; join them by AND");
+        }
+        return new CheckRule(kind, operator, buildConstant(comparison.expression(0)));
     }
 
     private Expression.Literal buildConstant(CqlParser.ExpressionContext context) {
@@ -91,7 +96,16 @@ final class CheckRuleBuilder {
         };
     }
 
+    static CqlException createTableCheckError() {
+        return unsupported(
+                "a named constraint, or a CHECK constraint of a table; write CHECK after the type of its column");
+    }
+
     private CqlException createOtherColumnError(String name) {
+        // SQL's "CONSTRAINT name CHECK (...)" parses as the definition of a column.
+        if (column.equals("constraint")) {
+            return createTableCheckError();
+        }
         return unsupported("a CHECK constraint on several columns; that of %s names %s".formatted(column, name));
     }
 

@@ -63,7 +63,7 @@ final class SchemaStatementBuilder {
     private static SchemaStatement buildCreateTable(CqlParser.CreateTableContext context) {
         QualifiedName table = readName(context.name());
         if (context.tableElement().stream().anyMatch(element -> element.tableCheck() != null)) {
-            throw CqlException.unsupported("a CHECK constraint of a table; write it after the type of its column");
+            throw CheckRuleBuilder.createTableCheckError();
         }
         List<CqlParser.TableElementContext> keys = context.tableElement().stream()
                 .filter(element -> element.PRIMARY() != null)
@@ -133,6 +133,7 @@ final class SchemaStatementBuilder {
                         CheckRuleBuilder.buildRules(column, false, check.checkRules()),
                         check.ifExists() != null);
             }
+            case CqlParser.TableCheckAlterationContext _ -> throw CheckRuleBuilder.createTableCheckError();
             default -> throw CqlException.unsupported("changing the type of a column or field");
         };
     }

@@ -175,6 +175,9 @@ final class ConstraintTest {
    v int STATIC NOT NULL; NOT NULL on the static column
    v set<int> NOT NULL; NOT NULL on the non-frozen column
    v int, CHECK (v > 0); CHECK constraint of a table
+   v int, CONSTRAINT positive CHECK (v > 0); named constraint
+   v int CHECK v + 1 > 0; + in a CHECK
+   v int CHECK v > 0 > 1; chain of comparisons
    """)
     void invalidDefinitionIsRefusedByName(String definition, String message) {
         assertThatThrownBy(() ->
