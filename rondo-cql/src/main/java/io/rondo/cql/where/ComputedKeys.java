@@ -13,7 +13,6 @@ import io.rondo.cql.syntax.Relation.Operator;
 import io.rondo.cql.term.Bindings;
 import io.rondo.cql.term.Term;
 import io.rondo.protocol.bytes.ByteView;
-import java.util.List;
 import java.util.stream.Stream;
 
 /** Turns restrictions on the clustering key into {@link RowLocator}s, which the command evaluates. */
@@ -39,14 +38,13 @@ public final class ComputedKeys {
         }
     }
 
-    /** The one locator of restrictions that have passed {@link #checkLocatable}. */
-    public static List<RowLocator> bindLocators(
-            ClusteringRestrictions clustering, RowLocator.Kind kind, Bindings bindings) {
-        return List.of(new RowLocator(
+    /** The locator of restrictions that have passed {@link #checkLocatable}. */
+    public static RowLocator bindLocator(ClusteringRestrictions clustering, RowLocator.Kind kind, Bindings bindings) {
+        return new RowLocator(
                 kind,
                 streamRestrictions(clustering)
                         .map(restriction -> bindRestriction(restriction, bindings))
-                        .toList()));
+                        .toList());
     }
 
     /** The replicas of a request must be known before it reads anything. */

@@ -92,7 +92,7 @@ record ComputedWrite(
         void bindPartitions() {
             TableLayout layout = statement.layout();
             boolean deletesRows = statement.kind() == WriteStatement.Kind.DELETE_ROWS;
-            List<RowLocator> locators = write.hasComputedKey ? bindLocators() : List.of();
+            RowLocator locator = write.hasComputedKey ? bindLocator() : null;
             List<Slice> slices = write.hasComputedKey ? List.of() : statement.bindSlices(bindings);
             boolean usesStaticRow = !statement.staticUpdates().isEmpty() || write.readsStaticRow();
             for (Partition partition : statement.where().bindPartitions(bindings)) {
@@ -104,7 +104,7 @@ record ComputedWrite(
                 if (statement.isStaticOnly()) {
                     rowIndexes.add(staticIndex);
                 }
-                for (RowLocator locator : locators) {
+                if (locator != null) {
                     if (deletesRows) {
                         program.addDelete(partition, locator);
                     } else {
@@ -127,12 +127,12 @@ record ComputedWrite(
             }
         }
 
-        private List<RowLocator> bindLocators() {
+        private RowLocator bindLocator() {
             ClusteringRestrictions clustering = statement.where().getClustering();
             RowLocator.Kind rowKind = statement.layout().needsExactClustering()
                     ? RowLocator.Kind.ROW_WITH_EXACT_CLUSTERING
                     : RowLocator.Kind.ROW;
-            return ComputedKeys.bindLocators(
+            return ComputedKeys.bindLocator(
                     clustering, clustering.namesRows() ? rowKind : RowLocator.Kind.SLICE, bindings);
         }
 

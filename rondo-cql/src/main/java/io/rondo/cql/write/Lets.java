@@ -147,10 +147,7 @@ final class Lets implements StoredColumn.Resolver {
                                 clustering.bindSlices(bindings).getFirst().start()),
                         areReturned);
             } else {
-                program.addRow(
-                        let.layout(),
-                        partition,
-                        ComputedKeys.bindLocators(clustering, kind, bindings).getFirst());
+                program.addRow(let.layout(), partition, ComputedKeys.bindLocator(clustering, kind, bindings));
             }
             if (let.readsStaticRow()) {
                 program.addRow(let.layout(), partition.getKey(Slice.STATIC_ROW.start()), areReturned);

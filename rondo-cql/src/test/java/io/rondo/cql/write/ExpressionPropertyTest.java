@@ -178,7 +178,7 @@ final class ExpressionPropertyTest {
             }
             return operator.equals("!=")
                     ? !first.equals(second)
-                    : operator.indexOf("<=>".charAt(Long.compare(first, second) + 1)) >= 0;
+                    : operator.indexOf("<=>".charAt(Integer.signum(Long.compare(first, second)) + 1)) >= 0;
         });
     }
 
