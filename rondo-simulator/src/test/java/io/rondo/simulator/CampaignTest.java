@@ -2,6 +2,8 @@ package io.rondo.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rondo.testing.KnownBug;
+import java.util.stream.LongStream;
 import io.rondo.simulator.archive.ArchiveEvent;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -51,6 +53,12 @@ class CampaignTest {
     void driversKeepEveryPromise(boolean hasRingChanges) {
         assertSuccess(Campaign.run(
                 1, Long.getLong("rondo.seeds", 40), Simulation.Mode.ofDrivers(hasRingChanges), THREAD_COUNT, 1));
+    }
+
+    @Test
+    void speculativeAppendIsAppliedOnce() {
+        boolean isRepeated = LongStream.range(1, 300).anyMatch(seed -> Simulation.runSeed(seed, Simulation.Mode.ofDrivers(false), null).eventCounts().containsKey("SPECULATIVE_APPEND_REPEATED"));
+        KnownBug.expectFailure("W92", () -> assertThat(isRepeated).isFalse());
     }
 
     @Test

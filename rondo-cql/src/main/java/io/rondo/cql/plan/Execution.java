@@ -38,19 +38,7 @@ public interface Execution {
 
     void fail(CqlException error);
 
-    default void addWorkingBytes(long byteCount) {
-        getMemoryMeter().addWorkingBytes(byteCount);
-    }
 
-    default void addComputation(long costNanos) {
-        getCostMeter().addComputation(costNanos);
-    }
 
-    default RequestMode getRequestMode() {
-        return getCaller().getRequestMode();
-    }
 
-    default byte @Nullable [] getRequestId() {
-        return getCaller().getRequestId();
-    }
 }

@@ -122,7 +122,7 @@ public final class Bindings {
         long totalBytes = liveBytes + BUFFER_COPY_COUNT * (resultBytes + byteCount);
         if (totalBytes >= MIN_COUNTED_BYTES) {
             if (peakBytes == null) {
-                peakBytes = new PeakBytes(execution::addWorkingBytes);
+                peakBytes = new PeakBytes(execution.getMemoryMeter()::addWorkingBytes);
             }
             peakBytes.raiseTo(totalBytes - totalBytes % MIN_COUNTED_BYTES);
         }
@@ -130,7 +130,7 @@ public final class Bindings {
 
     /** Counts the time to compute or test a value of {@code byteCount} bytes. */
     public void addComputation(long byteCount) {
-        execution.addComputation(Costs.estimateTerm(byteCount));
+        execution.getCostMeter().addComputation(Costs.estimateTerm(byteCount));
     }
 
     /** A writer that counts its memory, and names {@code quantity} in the error for more than {@code maxBytes}. */
@@ -182,9 +182,9 @@ public final class Bindings {
     }
 
     byte[] evaluateVolatile(NativeType type, LongFunction<byte[]> ofCalendarMicros) {
-        if (isInPartitionKey && volatileValues != null && execution.getRequestMode() != RequestMode.EXPLICIT) {
+        if (isInPartitionKey && volatileValues != null && execution.getCaller().getRequestMode() != RequestMode.EXPLICIT) {
             return DerivedKeys.deriveValue(
-                    requireNonNull(execution.getRequestId()),
+                    requireNonNull(execution.getCaller().getRequestId()),
                     volatileValues.takeDerivedKeyIndex(),
                     type,
                     ofCalendarMicros);

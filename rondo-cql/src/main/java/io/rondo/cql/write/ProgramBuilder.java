@@ -310,7 +310,7 @@ final class ProgramBuilder implements Bindings.ErrorCollector {
         Limits.check("size in bytes of the request", encodedBytes, Limits.MAX_REQUEST_BYTES);
         uncountedHeapBytes += PART_HEAP_BYTES + byteCount;
         if (uncountedHeapBytes >= MIN_COUNTED_BYTES) {
-            requireNonNull(execution).addWorkingBytes(uncountedHeapBytes);
+            requireNonNull(execution).getMemoryMeter().addWorkingBytes(uncountedHeapBytes);
             uncountedHeapBytes = 0;
         }
     }

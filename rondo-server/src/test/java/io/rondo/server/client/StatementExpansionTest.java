@@ -3,6 +3,7 @@ package io.rondo.server.client;
 import static io.rondo.server.client.NativeProtocolTest.assertError;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rondo.cql.request.RequestProcessor;
 import com.datastax.oss.protocol.internal.ProtocolConstants.ErrorCode;
 import com.datastax.oss.protocol.internal.ProtocolConstants.Opcode;
 import com.datastax.oss.protocol.internal.request.Prepare;
@@ -53,9 +54,8 @@ class StatementExpansionTest {
     @Test
     void appliedTransactionIsAnsweredWhileOtherStatementsHoldTheWorkingMemory() throws Exception {
         client.query("INSERT INTO ks.t (k, v) VALUES (2, '" + "x".repeat(400_000) + "')");
-        Class<?> executionClass = Class.forName("io.rondo.cql.request.BoundedExecution");
-        Object memory = ReflectionSupport.tryToReadFieldValue(executionClass.getDeclaredField("WORKING_MEMORY"), null)
-                .get();
+        Object environment = ReflectionSupport.tryToReadFieldValue(RequestProcessor.class.getDeclaredField("environment"), cluster.nodes.getFirst().processor).get();
+Object memory = ReflectionSupport.tryToReadFieldValue(environment.getClass().getDeclaredField("workingMemory"), environment).get();
         long[] usedBytesByPool = (long[])
                 ReflectionSupport.tryToReadFieldValue(memory.getClass().getDeclaredField("usedBytesByPool"), memory)
                         .get();

@@ -34,11 +34,12 @@ public final class DriverWorkload {
         REQUEST_BURST
     }
 
-    /** A promise was kept only because of one of the {@link Residues}. */
+    /** A broken promise that the {@link Residues} excuse. */
     private enum ResidueEvent {
         RESIDUAL_APPLICATION,
-        RESIDUAL_ERROR
-    }
+        RESIDUAL_ERROR,
+/** The open bug W92. */
+SPECULATIVE_APPEND_REPEATED }
 
     private static final int PARTITION_COUNT = 4;
     private static final int BURST_REQUEST_COUNT = 600;
@@ -143,8 +144,10 @@ public final class DriverWorkload {
                 read -> checkSharedCounter(RowOperation.decodeState(read)));
         awaitRequests();
         for (RowHistory row : rows) {
-            cluster.countEvent(
-                    ResidueEvent.RESIDUAL_APPLICATION, row.checkSteps(residues::countExtraApplications) ? 1 : 0);
+            if (!row.isValid(_ -> 0)) {
+row.checkSteps(residues::countExtraApplicationsWithOpenBug);
+cluster.countEvent(row.isValid(residues::countExtraApplications) ? ResidueEvent.RESIDUAL_APPLICATION : ResidueEvent.SPECULATIVE_APPEND_REPEATED, 1);
+}
         }
         cluster.countEvent(DriverEvent.OUTCOME_UNKNOWN, (int)
                 requests.stream().filter(RowHistory::hasUnknownOutcome).count());

@@ -9,7 +9,7 @@ import java.util.List;
 
 /**
  * The cases in which two executions send a server the same frames but need different responses, so that no server can be right in
- * both. docs/guarantees.md lists them. None applies to a request with an ID.
+ * both. docs/resends.md lists them. None applies to a request with an ID.
  */
 final class Residues {
     /** A node recognizes a frame as late after a silence of 250 ms. The margin covers the jitter of the network. */
@@ -33,16 +33,33 @@ final class Residues {
             return 0;
         }
         boolean hasResidue = write.getCopies().stream()
-                .anyMatch(copy -> isRetryOfGocql(write, copy)
-                        || (isAbandonedInTime(write, copy) && (isBatchOfGocql(write) || mayMeetPermit(write, copy))));
-        return hasResidue
-                ? Math.max(
-                        0,
-                        (int) write.getCopies().stream()
-                                        .filter(copy -> !copy.isRefused())
-                                        .count()
-                                - 1)
-                : 0;
+                .anyMatch(copy -> isRetryOfGocql(write, copy) || isUnnoticedLossOfCas(write, copy) || (isAbandonedInTime(write, copy) && (isBatchOfGocql(write) || mayMeetPermit(write, copy))));
+        return hasResidue ? countFurtherCopies(write) : 0;
+    }
+
+    /** The same with the open bug W92: each speculative copy of an append can be applied if the copies have different timestamps. */
+    int countExtraApplicationsWithOpenBug(DriverRequest write) {
+        boolean hasOpenBug = !write.hasRequestId()
+                && write.getCall().text().contains("+ [")
+                && write.getCopies().stream().map(SentCopy::getTimestamp).distinct().count() > 1
+                && write.hasSpeculated();
+        return hasOpenBug ? countFurtherCopies(write) : countExtraApplications(write);
+    }
+
+    private static int countFurtherCopies(DriverRequest write) {
+        return Math.max(0, (int) write.getCopies().stream().filter(copy -> !copy.isRefused()).count() - 1);
+    }
+
+    /** Only a conditional write that is wrongly marked as idempotent is restamped. Unless a node knows of a lost response, it looks new. */
+    private static boolean isUnnoticedLossOfCas(DriverRequest write, SentCopy copy) {
+        return write.getCall().isIdempotent()
+                && write.getCall().text().contains(" IF ")
+                && write.isSuccessful()
+                && !RowOperation.decodeApplied(write)
+                && copy.getResponseMicros() >= write.getEndMicros()
+                && write.getCopies().stream().anyMatch(reported -> reported.getResponseMicros() == write.getEndMicros()
+                        && reported.getTimestamp() != copy.getTimestamp()
+                        && reported.getSentMicros() < copy.getServerCloseMicros());
     }
 
     /** Whether {@code request} may fail without a fault. */

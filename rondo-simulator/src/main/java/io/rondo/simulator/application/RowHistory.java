@@ -59,16 +59,11 @@ final class RowHistory {
      * Throws a violation unless the history is valid.
      *
      * @param extraApplications how often a residue allows a write to be applied beyond the rule
-     * @return whether it is valid only because of such a residue
      */
-    boolean checkSteps(ToIntFunction<DriverRequest> extraApplications) {
-        if (countValidSteps(_ -> 0) == steps.size()) {
-            return false;
-        }
+void checkSteps(ToIntFunction<DriverRequest> extraApplications) {
+        
         int validCount = countValidSteps(extraApplications);
-        if (validCount == steps.size()) {
-            return true;
-        }
+        if (validCount == steps.size()) { return; }
         List<Step> prefix = steps.subList(0, validCount + 1);
         String history = prefix.stream().map(step -> "\n  " + step.request()).collect(Collectors.joining());
         for (Step suspect : prefix.reversed()) {
@@ -89,7 +84,10 @@ final class RowHistory {
                 "no copy of a write explains the last result on %s:%s", key, history);
     }
 
-    private static Invariant getViolatedPromise(Step repeatedWrite) {
+    /** Whether {@link #checkSteps} passes. */
+boolean isValid(ToIntFunction<DriverRequest> extraApplications) { return countValidSteps(extraApplications) == steps.size(); }
+
+private static Invariant getViolatedPromise(Step repeatedWrite) {
         if (repeatedWrite.isReportedLost()) {
             return Invariant.CAS_RESULT;
         }

@@ -34,6 +34,7 @@ public final class DriverRequest {
     private final List<SentCopy> copies = new ArrayList<>();
     private final long firstTimestamp;
     private int activeExecutionCount;
+private boolean hasSpeculated;
 
     /** Python counts the retries of all executions together. */
     private int totalRetryCount;
@@ -69,7 +70,9 @@ public final class DriverRequest {
         return call;
     }
 
-    public boolean hasRequestId() {
+    public boolean hasSpeculated() { return hasSpeculated; }
+
+public boolean hasRequestId() {
         return !payload.isEmpty();
     }
 
@@ -100,7 +103,8 @@ public final class DriverRequest {
         if (isIdempotent() && options.speculationDelayMicros() > 0) {
             environment.queue().schedule(options.speculationDelayMicros(), () -> {
                 if (!isFinished()) {
-                    new Execution(Cause.COPY_SPECULATIVE).sendToNextNode();
+                    hasSpeculated = true;
+new Execution(Cause.COPY_SPECULATIVE).sendToNextNode();
                 }
             });
         }

@@ -68,7 +68,9 @@ public final class SentCopy {
         return connection.equals(other.connection);
     }
 
-    public boolean hasError(int errorCode) {
+    public long getServerCloseMicros() { return connection.getSocket().getServerCloseMicros(); }
+
+public boolean hasError(int errorCode) {
         return response instanceof com.datastax.oss.protocol.internal.response.Error error && error.code == errorCode;
     }
 

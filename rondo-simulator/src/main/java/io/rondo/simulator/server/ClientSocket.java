@@ -41,7 +41,8 @@ public final class ClientSocket {
     private final Direction responses = new Direction();
     private final ServerChannel channel = new ServerChannel();
     private final NavigableSet<Long> readTimesMicros = new TreeSet<>();
-    private boolean isClientOpen = true;
+    private long serverCloseMicros = Long.MAX_VALUE;
+private boolean isClientOpen = true;
 
     ClientSocket(NodeProcess process, Loop loop, ClientInitializer initializer, String clientHost, Listener listener) {
         this.process = process;
@@ -50,7 +51,8 @@ public final class ClientSocket {
         this.listener = listener;
         clientAddress = InetSocketAddress.createUnresolved(clientHost, 0);
         channel.config().setAllocator(new HeapAllocator());
-        var _ = channel.closeFuture().addListener(_ -> responses.transmit(this::closeClientSide));
+        var _ = channel.closeFuture().addListener(_ -> { serverCloseMicros = environment.getNowMicros();
+responses.transmit(this::closeClientSide); });
         loop.execute(() -> channel.pipeline().addLast(initializer));
         scheduleTick();
     }
@@ -98,7 +100,10 @@ public final class ClientSocket {
         return silenceMicros;
     }
 
-    private void closeClientSide() {
+    /** When the server has closed its side, or {@code Long.MAX_VALUE}. */
+public long getServerCloseMicros() { return serverCloseMicros; }
+
+private void closeClientSide() {
         if (isClientOpen) {
             isClientOpen = false;
             listener.onClose();
@@ -108,6 +113,7 @@ public final class ClientSocket {
     private void scheduleTick() {
         environment.queue().schedule(TICK_MICROS, () -> {
             if (!process.isAlive()) {
+serverCloseMicros = Math.min(serverCloseMicros, environment.getNowMicros());
                 // A killed process resets its connections at once. A machine without power stays silent.
                 environment.queue().schedule(environment.random().nextLogUniform(1, 3_000_000), this::closeClientSide);
             } else if (channel.isOpen()) {
