@@ -18,7 +18,7 @@ import java.util.concurrent.TimeUnit;
  * <p>One thread at a time uses it until {@link #markStarted}. See journal/request-pipeline.md.
  */
 public final class Deadline {
-    private final long baseTimeoutMicros;
+    private final int baseTimeoutMillis;
 
     /** The remaining time while {@link #isPaused}, otherwise a monotonic time. */
     private long micros;
@@ -28,14 +28,14 @@ public final class Deadline {
     private boolean isStarted;
 
     public Deadline(long arrivalMicros, long timeoutMicros) {
-        baseTimeoutMicros = timeoutMicros;
+        baseTimeoutMillis = Math.clamp(timeoutMicros / 1000, 1, Integer.MAX_VALUE);
         micros = arrivalMicros + timeoutMicros;
     }
 
     /** Ends a pause, and returns the monotonic time until which the request may stay in the queue that it now enters. */
     public long enterQueue(Clock clock) {
         if (isStarted) {
-            return clock.getMonotonicMicros() + baseTimeoutMicros + TimeUnit.SECONDS.toMicros(extensionSeconds);
+            return clock.getMonotonicMicros() + TimeUnit.MILLISECONDS.toMicros(baseTimeoutMillis) + TimeUnit.SECONDS.toMicros(extensionSeconds);
         }
         if (isPaused) {
             isPaused = false;

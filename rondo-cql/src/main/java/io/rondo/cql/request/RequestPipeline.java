@@ -59,7 +59,7 @@ final class RequestPipeline {
             case EXECUTE -> execution.executeRequest(request);
             case VALIDATE -> validation.validateAttempt(request);
             case LOOK_UP_OUTCOME -> lookup.lookUpOutcome(request);
-            case RESPOND -> new Respond(Responses.createResponse(request, environment));
+            case RESPOND -> respond(request);
         };
     }
 
@@ -124,8 +124,10 @@ final class RequestPipeline {
                 attempt.isWrite()
                         ? CqlException.ofWriteFailure(Failure.TIMEOUT)
                         : CqlException.serverError(cause.toString()));
-        request.sendResponse(Responses.createResponse(request, environment), List.of());
-    }
+        respond(request); }
+
+private Transition respond(Request request) { request.sendResponse(Responses.createResponse(request, environment), List.of());
+return Move.END; }
 
     private Transition authenticate(Request request) {
         return roleCommands == null || request.getSession().isLoggedIn() ? Move.NEXT : roleCommands.logIn(request);

@@ -16,8 +16,9 @@ sealed interface Transition {
         /** Runs the request's new attempt. This is the only move backward. */
         RESTART,
         /** The attempt is running, possibly on another thread, and resumes the request when it ends. */
-        SUSPEND
-    }
+        SUSPEND,
+/** The response has been sent. */
+END }
 
     /** Continues the stage once {@code future} succeeds. Its failure fails the request. */
     record Await<T>(CompletableFuture<T> future, Function<T, Transition> continuation) implements Transition {}

@@ -1,6 +1,5 @@
 package io.rondo.simulator.application;
 
-import io.rondo.simulator.application.RowOperation.Type;
 import io.rondo.simulator.core.Environment;
 import io.rondo.simulator.core.SeededRandom;
 import io.rondo.simulator.driver.Call;
@@ -109,13 +108,13 @@ final class ApplicationThread {
         boolean isIdempotent = marksAllWrites || (marksIdempotentWrites && operation.isIdempotent());
         workload.execute(
                 session, operation.createCall(row.getKey(), chooseForm(session, operation), isIdempotent), request -> {
-                    if (operation.type() == Type.TRUNCATE && RowHistory.hasUnknownOutcome(request)) {
+                    if (operation.type() == RowOperation.Type.TRUNCATE && RowHistory.hasUnknownOutcome(request)) {
                         // Until its fence has spread, nodes may disagree about the rows of the table.
                         workload.finishRow(row);
                         return;
                     }
                     row.addStep(operation, request);
-                    if (operation.type() != Type.SELECT) {
+                    if (operation.type() != RowOperation.Type.SELECT) {
                         assumedState = operation.applyWrite(assumedState);
                     } else if (request.isSuccessful()) {
                         assumedState = RowOperation.decodeState(request);
@@ -126,12 +125,12 @@ final class ApplicationThread {
 
     /** gocql prepares every statement on rows. */
     private Call.Form chooseForm(DriverSession session, RowOperation operation) {
-        if (operation.type() == Type.TRUNCATE) {
+        if (operation.type() == RowOperation.Type.TRUNCATE) {
             return Call.Form.TEXT;
         }
         boolean mustPrepare = form == Call.Form.TEXT
                 ? session.getOptions().kind() == DriverKind.GOCQL
-                : operation.type() == Type.SELECT;
+                : operation.type() == RowOperation.Type.SELECT;
         return mustPrepare ? Call.Form.PREPARED : form;
     }
 
@@ -140,31 +139,31 @@ final class ApplicationThread {
             case FLAG, SHARED_FLAG -> choosePlainWrite();
             case LOCK -> chooseConditionalWrite();
             case MIXED -> random.nextBoolean() ? choosePlainWrite() : chooseConditionalWrite();
-            case COUNTER, SHARED_COUNTER -> RowOperation.of(Type.INCREMENT);
-            case LIST -> RowOperation.of(Type.APPEND);
+            case COUNTER, SHARED_COUNTER -> RowOperation.of(RowOperation.Type.INCREMENT);
+            case LIST -> RowOperation.of(RowOperation.Type.APPEND);
             case TRUNCATION ->
                 random.nextChance(0.3)
-                        ? RowOperation.of(Type.TRUNCATE)
-                        : new RowOperation(Type.UPDATE, RowOperation.ABSENT, 1);
+                        ? RowOperation.of(RowOperation.Type.TRUNCATE)
+                        : new RowOperation(RowOperation.Type.UPDATE, RowOperation.ABSENT, 1);
         };
     }
 
     private RowOperation choosePlainWrite() {
         return switch (random.nextInt(8)) {
-            case 0 -> RowOperation.of(Type.DELETE);
-            case 1 -> RowOperation.of(Type.DELETE_RANGE);
-            case 2 -> new RowOperation(Type.INSERT, RowOperation.ABSENT, chooseValue());
-            default -> new RowOperation(Type.UPDATE, RowOperation.ABSENT, chooseValue());
+            case 0 -> RowOperation.of(RowOperation.Type.DELETE);
+            case 1 -> RowOperation.of(RowOperation.Type.DELETE_RANGE);
+            case 2 -> new RowOperation(RowOperation.Type.INSERT, RowOperation.ABSENT, chooseValue());
+            default -> new RowOperation(RowOperation.Type.UPDATE, RowOperation.ABSENT, chooseValue());
         };
     }
 
     private RowOperation chooseConditionalWrite() {
         if (assumedState == RowOperation.ABSENT) {
-            return new RowOperation(Type.INSERT_IF, assumedState, chooseValue());
+            return new RowOperation(RowOperation.Type.INSERT_IF, assumedState, chooseValue());
         }
         return random.nextBoolean()
-                ? new RowOperation(Type.UPDATE_IF, assumedState, chooseValue())
-                : new RowOperation(Type.DELETE_IF, assumedState, RowOperation.ABSENT);
+                ? new RowOperation(RowOperation.Type.UPDATE_IF, assumedState, chooseValue())
+                : new RowOperation(RowOperation.Type.DELETE_IF, assumedState, RowOperation.ABSENT);
     }
 
     private int chooseValue() {
