@@ -2,9 +2,9 @@ package io.rondo.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rondo.simulator.archive.ArchiveEvent;
 import io.rondo.testing.KnownBug;
 import java.util.stream.LongStream;
-import io.rondo.simulator.archive.ArchiveEvent;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -57,7 +57,10 @@ class CampaignTest {
 
     @Test
     void speculativeAppendIsAppliedOnce() {
-        boolean isRepeated = LongStream.range(1, 300).anyMatch(seed -> Simulation.runSeed(seed, Simulation.Mode.ofDrivers(false), null).eventCounts().containsKey("SPECULATIVE_APPEND_REPEATED"));
+        boolean isRepeated = LongStream.range(1, 300)
+                .anyMatch(seed -> Simulation.runSeed(seed, Simulation.Mode.ofDrivers(false), null)
+                        .eventCounts()
+                        .containsKey("SPECULATIVE_APPEND_REPEATED"));
         KnownBug.expectFailure("W92", () -> assertThat(isRepeated).isFalse());
     }
 

@@ -37,8 +37,4 @@ public interface Execution {
     void complete(Result result);
 
     void fail(CqlException error);
-
-
-
-
 }

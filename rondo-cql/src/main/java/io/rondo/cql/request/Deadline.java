@@ -35,7 +35,9 @@ public final class Deadline {
     /** Ends a pause, and returns the monotonic time until which the request may stay in the queue that it now enters. */
     public long enterQueue(Clock clock) {
         if (isStarted) {
-            return clock.getMonotonicMicros() + TimeUnit.MILLISECONDS.toMicros(baseTimeoutMillis) + TimeUnit.SECONDS.toMicros(extensionSeconds);
+            return clock.getMonotonicMicros()
+                    + TimeUnit.MILLISECONDS.toMicros(baseTimeoutMillis)
+                    + TimeUnit.SECONDS.toMicros(extensionSeconds);
         }
         if (isPaused) {
             isPaused = false;

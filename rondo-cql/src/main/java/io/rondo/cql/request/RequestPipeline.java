@@ -124,10 +124,13 @@ final class RequestPipeline {
                 attempt.isWrite()
                         ? CqlException.ofWriteFailure(Failure.TIMEOUT)
                         : CqlException.serverError(cause.toString()));
-        respond(request); }
+        respond(request);
+    }
 
-private Transition respond(Request request) { request.sendResponse(Responses.createResponse(request, environment), List.of());
-return Move.END; }
+    private Transition respond(Request request) {
+        request.sendResponse(Responses.createResponse(request, environment), List.of());
+        return Move.END;
+    }
 
     private Transition authenticate(Request request) {
         return roleCommands == null || request.getSession().isLoggedIn() ? Move.NEXT : roleCommands.logIn(request);

@@ -17,8 +17,9 @@ sealed interface Transition {
         RESTART,
         /** The attempt is running, possibly on another thread, and resumes the request when it ends. */
         SUSPEND,
-/** The response has been sent. */
-END }
+        /** The response has been sent. */
+        END
+    }
 
     /** Continues the stage once {@code future} succeeds. Its failure fails the request. */
     record Await<T>(CompletableFuture<T> future, Function<T, Transition> continuation) implements Transition {}

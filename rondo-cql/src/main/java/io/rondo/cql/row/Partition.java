@@ -44,10 +44,12 @@ public record Partition(long token, byte[] prefix) {
 
     public static int getPrefixLength(byte[] key) {
         // Both varints usually have one byte, and then no reader is allocated.
-if (key[TABLE_ID_OFFSET] >= 0 && key[TABLE_ID_OFFSET + 1] >= 0) { return TABLE_ID_OFFSET + 2 + key[TABLE_ID_OFFSET + 1]; }
-ByteReader reader = new ByteReader(key, TABLE_ID_OFFSET);
-reader.readVarint();
-reader.skip(reader.readVarint());
+        if (key[TABLE_ID_OFFSET] >= 0 && key[TABLE_ID_OFFSET + 1] >= 0) {
+            return TABLE_ID_OFFSET + 2 + key[TABLE_ID_OFFSET + 1];
+        }
+        ByteReader reader = new ByteReader(key, TABLE_ID_OFFSET);
+        reader.readVarint();
+        reader.skip(reader.readVarint());
         return reader.getOffset();
     }
 

@@ -62,26 +62,19 @@ public interface ClusterView {
     long getSchemaFence();
 
     /** How often {@code recover-range} has forced the metadata range. */
-    default int countMetadataLosses() {
-        return 0;
-    }
+    int countMetadataLosses();
 
     /** Whether so many nodes are down that some range may lack a majority. */
-    default boolean mayLackMajority() {
-        return true;
-    }
+    boolean mayLackMajority();
 
     FeatureLevel getFeatureLevel();
 
     /** A time by which every node of a release before 0.6.0 had stopped, or 0 if this cluster never had one. */
-    default long getIdCutoffMillis() {
-        return 0;
-    }
+    long getIdCutoffMillis();
 
     /** Why this node refuses to read and write rows for clients, or null if it does not. */
-    default @Nullable String findImpairment() {
-        return null;
-    }
+    @Nullable
+    String findImpairment();
 
     /** Whether each majority of each range is known to have a node with schema {@code version} or a later one. */
     CompletableFuture<Boolean> checkSchemaCoverage(long version);

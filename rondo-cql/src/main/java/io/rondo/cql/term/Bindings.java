@@ -182,7 +182,9 @@ public final class Bindings {
     }
 
     byte[] evaluateVolatile(NativeType type, LongFunction<byte[]> ofCalendarMicros) {
-        if (isInPartitionKey && volatileValues != null && execution.getCaller().getRequestMode() != RequestMode.EXPLICIT) {
+        if (isInPartitionKey
+                && volatileValues != null
+                && execution.getCaller().getRequestMode() != RequestMode.EXPLICIT) {
             return DerivedKeys.deriveValue(
                     requireNonNull(execution.getCaller().getRequestId()),
                     volatileValues.takeDerivedKeyIndex(),

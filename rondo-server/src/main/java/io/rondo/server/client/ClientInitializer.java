@@ -2,16 +2,17 @@ package io.rondo.server.client;
 
 import static java.util.Objects.requireNonNull;
 
+import com.datastax.oss.protocol.internal.response.Event;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
 import io.rondo.cql.request.RequestProcessor;
 import io.rondo.server.loop.Loop;
 import io.rondo.server.loop.LoopRuntime;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.function.DoubleSupplier;
 
@@ -26,7 +27,7 @@ public final class ClientInitializer extends ChannelInitializer<Channel> {
     private final Semaphore largeFrameBytes;
     private final Semaphore pendingRequestBytes;
     private final ResponseBacklog responseBacklog;
-    private final Set<ClientConnection> connections = ConcurrentHashMap.newKeySet();
+    private final Set<ClientConnection> connections = new LinkedHashSet<>();
     private final CompletableFuture<Boolean> drained = new CompletableFuture<>();
     private final Map<Loop, RequestIntake> intakes = new HashMap<>();
     private boolean isDraining;
@@ -42,7 +43,11 @@ public final class ClientInitializer extends ChannelInitializer<Channel> {
         largeFrameBytes = new Semaphore(limits.maxLargeRequestBytes());
         pendingRequestBytes = new Semaphore(limits.maxLargeRequestBytes());
         responseBacklog = new ResponseBacklog(limits.maxUnsentResponseBytes());
-        processor.addEventListener(event -> connections.forEach(connection -> connection.sendEvent(event)));
+        processor.addEventListener(this::sendEvent);
+    }
+
+    private synchronized void sendEvent(Event event) {
+        connections.forEach(connection -> connection.sendEvent(event));
     }
 
     @Override
@@ -80,7 +85,7 @@ public final class ClientInitializer extends ChannelInitializer<Channel> {
                 limits.maxWaitingBytes());
     }
 
-    public int getConnectionCount() {
+    public synchronized int getConnectionCount() {
         return connections.size();
     }
 

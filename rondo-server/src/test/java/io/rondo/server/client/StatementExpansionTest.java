@@ -3,7 +3,6 @@ package io.rondo.server.client;
 import static io.rondo.server.client.NativeProtocolTest.assertError;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.rondo.cql.request.RequestProcessor;
 import com.datastax.oss.protocol.internal.ProtocolConstants.ErrorCode;
 import com.datastax.oss.protocol.internal.ProtocolConstants.Opcode;
 import com.datastax.oss.protocol.internal.request.Prepare;
@@ -11,6 +10,7 @@ import com.datastax.oss.protocol.internal.request.Query;
 import com.datastax.oss.protocol.internal.response.result.Prepared;
 import com.datastax.oss.protocol.internal.response.result.Rows;
 import io.rondo.cql.priority.LowPriorityScheduler;
+import io.rondo.cql.request.RequestProcessor;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
@@ -54,8 +54,12 @@ class StatementExpansionTest {
     @Test
     void appliedTransactionIsAnsweredWhileOtherStatementsHoldTheWorkingMemory() throws Exception {
         client.query("INSERT INTO ks.t (k, v) VALUES (2, '" + "x".repeat(400_000) + "')");
-        Object environment = ReflectionSupport.tryToReadFieldValue(RequestProcessor.class.getDeclaredField("environment"), cluster.nodes.getFirst().processor).get();
-Object memory = ReflectionSupport.tryToReadFieldValue(environment.getClass().getDeclaredField("workingMemory"), environment).get();
+        Object environment = ReflectionSupport.tryToReadFieldValue(
+                        RequestProcessor.class.getDeclaredField("environment"), cluster.nodes.getFirst().processor)
+                .get();
+        Object memory = ReflectionSupport.tryToReadFieldValue(
+                        environment.getClass().getDeclaredField("workingMemory"), environment)
+                .get();
         long[] usedBytesByPool = (long[])
                 ReflectionSupport.tryToReadFieldValue(memory.getClass().getDeclaredField("usedBytesByPool"), memory)
                         .get();

@@ -246,6 +246,21 @@ final class TestCluster implements AutoCloseable {
         }
 
         @Override
+        public int countMetadataLosses() {
+            return 0;
+        }
+
+        @Override
+        public boolean mayLackMajority() {
+            return true;
+        }
+
+        @Override
+        public String findImpairment() {
+            return null;
+        }
+
+        @Override
         public String getClusterName() {
             return "test";
         }

@@ -38,8 +38,9 @@ public final class DriverWorkload {
     private enum ResidueEvent {
         RESIDUAL_APPLICATION,
         RESIDUAL_ERROR,
-/** The open bug W92. */
-SPECULATIVE_APPEND_REPEATED }
+        /** The open bug W92. */
+        SPECULATIVE_APPEND_REPEATED
+    }
 
     private static final int PARTITION_COUNT = 4;
     private static final int BURST_REQUEST_COUNT = 600;
@@ -145,9 +146,13 @@ SPECULATIVE_APPEND_REPEATED }
         awaitRequests();
         for (RowHistory row : rows) {
             if (!row.isValid(_ -> 0)) {
-row.checkSteps(residues::countExtraApplicationsWithOpenBug);
-cluster.countEvent(row.isValid(residues::countExtraApplications) ? ResidueEvent.RESIDUAL_APPLICATION : ResidueEvent.SPECULATIVE_APPEND_REPEATED, 1);
-}
+                row.checkSteps(residues::countExtraApplicationsWithOpenBug);
+                cluster.countEvent(
+                        row.isValid(residues::countExtraApplications)
+                                ? ResidueEvent.RESIDUAL_APPLICATION
+                                : ResidueEvent.SPECULATIVE_APPEND_REPEATED,
+                        1);
+            }
         }
         cluster.countEvent(DriverEvent.OUTCOME_UNKNOWN, (int)
                 requests.stream().filter(RowHistory::hasUnknownOutcome).count());

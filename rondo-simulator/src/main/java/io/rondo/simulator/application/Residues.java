@@ -33,7 +33,9 @@ final class Residues {
             return 0;
         }
         boolean hasResidue = write.getCopies().stream()
-                .anyMatch(copy -> isRetryOfGocql(write, copy) || isUnnoticedLossOfCas(write, copy) || (isAbandonedInTime(write, copy) && (isBatchOfGocql(write) || mayMeetPermit(write, copy))));
+                .anyMatch(copy -> isRetryOfGocql(write, copy)
+                        || isUnnoticedLossOfCas(write, copy)
+                        || (isAbandonedInTime(write, copy) && (isBatchOfGocql(write) || mayMeetPermit(write, copy))));
         return hasResidue ? countFurtherCopies(write) : 0;
     }
 
@@ -41,13 +43,22 @@ final class Residues {
     int countExtraApplicationsWithOpenBug(DriverRequest write) {
         boolean hasOpenBug = !write.hasRequestId()
                 && write.getCall().text().contains("+ [")
-                && write.getCopies().stream().map(SentCopy::getTimestamp).distinct().count() > 1
+                && write.getCopies().stream()
+                                .map(SentCopy::getTimestamp)
+                                .distinct()
+                                .count()
+                        > 1
                 && write.hasSpeculated();
         return hasOpenBug ? countFurtherCopies(write) : countExtraApplications(write);
     }
 
     private static int countFurtherCopies(DriverRequest write) {
-        return Math.max(0, (int) write.getCopies().stream().filter(copy -> !copy.isRefused()).count() - 1);
+        return Math.max(
+                0,
+                (int) write.getCopies().stream()
+                                .filter(copy -> !copy.isRefused())
+                                .count()
+                        - 1);
     }
 
     /** Only a conditional write that is wrongly marked as idempotent is restamped. Unless a node knows of a lost response, it looks new. */
@@ -57,9 +68,10 @@ final class Residues {
                 && write.isSuccessful()
                 && !RowOperation.decodeApplied(write)
                 && copy.getResponseMicros() >= write.getEndMicros()
-                && write.getCopies().stream().anyMatch(reported -> reported.getResponseMicros() == write.getEndMicros()
-                        && reported.getTimestamp() != copy.getTimestamp()
-                        && reported.getSentMicros() < copy.getServerCloseMicros());
+                && write.getCopies().stream()
+                        .anyMatch(reported -> reported.getResponseMicros() == write.getEndMicros()
+                                && reported.getTimestamp() != copy.getTimestamp()
+                                && reported.getSentMicros() < copy.getServerCloseMicros());
     }
 
     /** Whether {@code request} may fail without a fault. */

@@ -60,10 +60,12 @@ final class RowHistory {
      *
      * @param extraApplications how often a residue allows a write to be applied beyond the rule
      */
-void checkSteps(ToIntFunction<DriverRequest> extraApplications) {
-        
+    void checkSteps(ToIntFunction<DriverRequest> extraApplications) {
+
         int validCount = countValidSteps(extraApplications);
-        if (validCount == steps.size()) { return; }
+        if (validCount == steps.size()) {
+            return;
+        }
         List<Step> prefix = steps.subList(0, validCount + 1);
         String history = prefix.stream().map(step -> "\n  " + step.request()).collect(Collectors.joining());
         for (Step suspect : prefix.reversed()) {
@@ -85,9 +87,11 @@ void checkSteps(ToIntFunction<DriverRequest> extraApplications) {
     }
 
     /** Whether {@link #checkSteps} passes. */
-boolean isValid(ToIntFunction<DriverRequest> extraApplications) { return countValidSteps(extraApplications) == steps.size(); }
+    boolean isValid(ToIntFunction<DriverRequest> extraApplications) {
+        return countValidSteps(extraApplications) == steps.size();
+    }
 
-private static Invariant getViolatedPromise(Step repeatedWrite) {
+    private static Invariant getViolatedPromise(Step repeatedWrite) {
         if (repeatedWrite.isReportedLost()) {
             return Invariant.CAS_RESULT;
         }

@@ -34,7 +34,7 @@ public final class DriverRequest {
     private final List<SentCopy> copies = new ArrayList<>();
     private final long firstTimestamp;
     private int activeExecutionCount;
-private boolean hasSpeculated;
+    private boolean hasSpeculated;
 
     /** Python counts the retries of all executions together. */
     private int totalRetryCount;
@@ -70,9 +70,11 @@ private boolean hasSpeculated;
         return call;
     }
 
-    public boolean hasSpeculated() { return hasSpeculated; }
+    public boolean hasSpeculated() {
+        return hasSpeculated;
+    }
 
-public boolean hasRequestId() {
+    public boolean hasRequestId() {
         return !payload.isEmpty();
     }
 
@@ -104,7 +106,7 @@ public boolean hasRequestId() {
             environment.queue().schedule(options.speculationDelayMicros(), () -> {
                 if (!isFinished()) {
                     hasSpeculated = true;
-new Execution(Cause.COPY_SPECULATIVE).sendToNextNode();
+                    new Execution(Cause.COPY_SPECULATIVE).sendToNextNode();
                 }
             });
         }

@@ -68,9 +68,11 @@ public final class SentCopy {
         return connection.equals(other.connection);
     }
 
-    public long getServerCloseMicros() { return connection.getSocket().getServerCloseMicros(); }
+    public long getServerCloseMicros() {
+        return connection.getSocket().getServerCloseMicros();
+    }
 
-public boolean hasError(int errorCode) {
+    public boolean hasError(int errorCode) {
         return response instanceof com.datastax.oss.protocol.internal.response.Error error && error.code == errorCode;
     }
 

@@ -42,7 +42,7 @@ public final class ClientSocket {
     private final ServerChannel channel = new ServerChannel();
     private final NavigableSet<Long> readTimesMicros = new TreeSet<>();
     private long serverCloseMicros = Long.MAX_VALUE;
-private boolean isClientOpen = true;
+    private boolean isClientOpen = true;
 
     ClientSocket(NodeProcess process, Loop loop, ClientInitializer initializer, String clientHost, Listener listener) {
         this.process = process;
@@ -51,8 +51,10 @@ private boolean isClientOpen = true;
         this.listener = listener;
         clientAddress = InetSocketAddress.createUnresolved(clientHost, 0);
         channel.config().setAllocator(new HeapAllocator());
-        var _ = channel.closeFuture().addListener(_ -> { serverCloseMicros = environment.getNowMicros();
-responses.transmit(this::closeClientSide); });
+        var _ = channel.closeFuture().addListener(_ -> {
+            serverCloseMicros = environment.getNowMicros();
+            responses.transmit(this::closeClientSide);
+        });
         loop.execute(() -> channel.pipeline().addLast(initializer));
         scheduleTick();
     }
@@ -101,9 +103,11 @@ responses.transmit(this::closeClientSide); });
     }
 
     /** When the server has closed its side, or {@code Long.MAX_VALUE}. */
-public long getServerCloseMicros() { return serverCloseMicros; }
+    public long getServerCloseMicros() {
+        return serverCloseMicros;
+    }
 
-private void closeClientSide() {
+    private void closeClientSide() {
         if (isClientOpen) {
             isClientOpen = false;
             listener.onClose();
@@ -113,7 +117,7 @@ private void closeClientSide() {
     private void scheduleTick() {
         environment.queue().schedule(TICK_MICROS, () -> {
             if (!process.isAlive()) {
-serverCloseMicros = Math.min(serverCloseMicros, environment.getNowMicros());
+                serverCloseMicros = Math.min(serverCloseMicros, environment.getNowMicros());
                 // A killed process resets its connections at once. A machine without power stays silent.
                 environment.queue().schedule(environment.random().nextLogUniform(1, 3_000_000), this::closeClientSide);
             } else if (channel.isOpen()) {

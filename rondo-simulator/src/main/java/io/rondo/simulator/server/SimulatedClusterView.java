@@ -27,6 +27,11 @@ record SimulatedClusterView(MembershipNode node) implements ClusterView {
     }
 
     @Override
+    public long getIdCutoffMillis() {
+        return 0;
+    }
+
+    @Override
     public String getClusterName() {
         return "simulated";
     }
