@@ -5,7 +5,7 @@ import unittest
 import uuid
 
 from cassandra import InvalidRequest
-from cassandra.cluster import Cluster, ResultSet
+from cassandra.cluster import Cluster, ResultSet, Session
 
 KEYSPACE = "python_constraints"
 SCHEMA = [
@@ -17,6 +17,8 @@ SCHEMA = [
 
 
 class UnpreparedTest(unittest.TestCase):
+    session: Session
+
     @classmethod
     def setUpClass(cls) -> None:
         cluster = Cluster(os.environ["RONDO_HOSTS"].split(","))
