@@ -78,7 +78,7 @@ final class ChangeCheck {
         return Suspicion.DUPLICATE.getMaskIf(duplicate != null)
                 | Suspicion.REPEATED.getMaskIf(isUnconfirmed)
                 | Suspicion.RECENTLY_REPEATED.getMaskIf(isUnconfirmed && equalWrite.isRecent(nowMicros))
-                | Suspicion.GENERATED_KEY.getMaskIf(hasGeneratedKey)
+                | Suspicion.CUMULATIVE.getMaskIf(hasGeneratedKey || !write.isIdempotent())
                 | Suspicion.LATE.getMaskIf(isLate())
                 | Suspicion.OVERTAKEN.getMaskIf(isOvertaken)
                 | Suspicion.LATE_AND_OVERTAKEN.getMaskIf(isOvertaken && isLate());

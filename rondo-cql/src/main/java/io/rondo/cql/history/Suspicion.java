@@ -10,8 +10,8 @@ public enum Suspicion {
     REPEATED,
     /** {@link #REPEATED}, and so recently that the driver may still wait for that write. */
     RECENTLY_REPEATED,
-    /** An equal write has run, and this one would add another row under a key that {@code now()} or {@code uuid()} generated. */
-    GENERATED_KEY,
+    /** An equal write has run, and this one would add to its effect, as an append does, or a row under a generated key. */
+    CUMULATIVE,
     /** An equal write has run, and this one was delayed. */
     LATE,
     /** An equal write has run, and a write that the client may have started after this one has changed the rows. */

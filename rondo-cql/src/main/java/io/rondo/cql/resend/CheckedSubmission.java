@@ -1,8 +1,8 @@
 package io.rondo.cql.resend;
 
+import static io.rondo.cql.history.Suspicion.CUMULATIVE;
 import static io.rondo.cql.history.Suspicion.DUPLICATE;
 import static io.rondo.cql.history.Suspicion.FORGOTTEN;
-import static io.rondo.cql.history.Suspicion.GENERATED_KEY;
 import static io.rondo.cql.history.Suspicion.LATE;
 import static io.rondo.cql.history.Suspicion.LATE_AND_OVERTAKEN;
 import static io.rondo.cql.history.Suspicion.OVERTAKEN;
@@ -96,10 +96,10 @@ final class CheckedSubmission implements Callback<byte[]> {
             waivers |= RESPONSE_SUSPICIONS;
         }
         if (isSentConcurrently) {
-            waivers |= RECENTLY_REPEATED.getMask() | GENERATED_KEY.getMask();
+            waivers |= RECENTLY_REPEATED.getMask() | CUMULATIVE.getMask();
         }
         if (frame.isRetriedIfAbandoned()) {
-            waivers |= GENERATED_KEY.getMask() | LATE.getMask() | OVERTAKEN.getMask();
+            waivers |= CUMULATIVE.getMask() | LATE.getMask() | OVERTAKEN.getMask();
         }
         if (frame.driverTimestamp == frame.channel.refusedTimestamp) {
             waivers |= DUPLICATE.getMask() | FORGOTTEN.getMask() | LATE_AND_OVERTAKEN.getMask();
@@ -114,7 +114,7 @@ final class CheckedSubmission implements Callback<byte[]> {
                 | RESPONSE_SUSPICIONS
                 | FORGOTTEN.getMask()
                 | DUPLICATE.getMaskIf(write.updatesCounter())
-                | (retry.isPlausible() ? GENERATED_KEY.getMask() | LATE.getMask() : Suspicion.NONE)
+                | (retry.isPlausible() ? CUMULATIVE.getMask() | LATE.getMask() : Suspicion.NONE)
                 | OVERTAKEN.getMaskIf(isLastAttempt || (retry.isPlausible() && !canChallengeAgain()))
                 | LATE_AND_OVERTAKEN.getMaskIf(isLastAttempt);
     }
@@ -185,7 +185,7 @@ final class CheckedSubmission implements Callback<byte[]> {
 
     /** Does what the history would demand, without the transaction that would find that out. */
     private void resolveHint(Hint hint) {
-        int suspicions = (RESPONSE_SUSPICIONS | GENERATED_KEY.getMaskIf(hint.hasGeneratedKey())) & ~waivedSuspicions;
+        int suspicions = (RESPONSE_SUSPICIONS | CUMULATIVE.getMaskIf(hint.isCumulative())) & ~waivedSuspicions;
         askWitnesses(hint.witnesses(), isSentConcurrently, status -> {
             if (status == ResponseStatus.UNREACHABLE) {
                 frame.guard.hints.removeHint(hint);
@@ -213,7 +213,7 @@ final class CheckedSubmission implements Callback<byte[]> {
             frame.guard.hints.addWitness(
                     frame.fingerprint,
                     entry.coordinator(),
-                    GENERATED_KEY.isIn(finding.suspicions()),
+                    CUMULATIVE.isIn(finding.suspicions()),
                     frame.getNowMicros());
         }
         // For an old entry, a witness can only save the challenge, which is not worth a timeout.

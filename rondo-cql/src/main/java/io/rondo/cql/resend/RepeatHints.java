@@ -17,7 +17,7 @@ final class RepeatHints {
     record Hint(
             long fingerprint,
             List<CoordinatorId> witnesses,
-            boolean hasGeneratedKey,
+            boolean isCumulative,
             long expiryMicros,
             long concurrentUntilMicros) {}
 
@@ -36,7 +36,7 @@ final class RepeatHints {
         return hint != null && hint.fingerprint() == fingerprint && nowMicros < hint.expiryMicros() ? hint : null;
     }
 
-    void addWitness(long fingerprint, CoordinatorId witness, boolean hasGeneratedKey, long nowMicros) {
+    void addWitness(long fingerprint, CoordinatorId witness, boolean isCumulative, long nowMicros) {
         Hint hint = findHint(fingerprint, nowMicros);
         List<CoordinatorId> witnesses = Stream.concat(
                         Stream.of(witness), hint == null ? Stream.empty() : hint.witnesses().stream())
@@ -46,7 +46,7 @@ final class RepeatHints {
         storeHint(new Hint(
                 fingerprint,
                 witnesses,
-                hasGeneratedKey,
+                isCumulative,
                 nowMicros + LIFETIME_MICROS,
                 hint == null ? 0 : hint.concurrentUntilMicros()));
     }
@@ -55,7 +55,7 @@ final class RepeatHints {
         storeHint(new Hint(
                 hint.fingerprint(),
                 hint.witnesses(),
-                hint.hasGeneratedKey(),
+                hint.isCumulative(),
                 hint.expiryMicros(),
                 nowMicros + CONCURRENCY_MICROS));
     }

@@ -1316,6 +1316,19 @@ class ResentWriteTest {
         assertThat(transactionCount).hasValue(12);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {JAVA, GOCQL})
+    void abandonedCopyOfAnAppendDoesNotRun(String driverName) throws IOException {
+        connectDriver(driverName);
+        healthy.query("ALTER TABLE ks.t ADD l list<int>");
+        String append = "UPDATE ks.t SET l = l + [1] WHERE k = 1";
+        long startMicros = cluster.clusterMicros.getAsLong() + ROUND_MICROS;
+        applyWrite(append, startMicros);
+        applyWrite("DELETE FROM ks.t WHERE k = 2", startMicros + 2);
+
+        assertThat(send(stalled, append, startMicros + 1)).isInstanceOfAny(Unprepared.class, ReadTimeout.class);
+    }
+
     @Test
     void abandonedCopyUndoesNoWriteWithARequestId() throws IOException {
         connectDriver(GOCQL);
