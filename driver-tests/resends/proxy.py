@@ -60,7 +60,12 @@ class Proxy:
 
     async def _serve_client(self, requests: asyncio.StreamReader, client: asyncio.StreamWriter) -> None:
         host = client.get_extra_info("sockname")[0]
-        responses, node = await asyncio.open_connection(host, NODE_PORT, local_addr=(self.source_address or host, 0))
+        local_address = (self.source_address or host, 0)
+        try:
+            responses, node = await asyncio.open_connection(host, NODE_PORT, local_addr=local_address)
+        except ConnectionError:
+            client.close()
+            return
         connection = Connection(self, host, client, node)
         self.connections.append(connection)
         start_task(connection.read_responses(responses))
