@@ -20,6 +20,7 @@ versions are measured against it.
 - [Expressions, and reads on demand](expressions.md)
 - [The garbage collector](collector.md)
 - [One admission controller](admission.md)
+- [One request pipeline with one deadline](request-pipeline.md)
 - [Admission of conflicting transactions](contention.md)
 - [Removing a damaged block from RocksDB](damaged-table-files.md)
 - [Event loops and the peer transport](event-loops.md)
@@ -51,6 +52,7 @@ versions are measured against it.
 - [Scans that cost their own table](table-scans.md)
 - [Reclaiming expired rows](reclamation.md)
 - [The simulator](simulator.md)
+- [Driver models in the simulator](driver-models.md)
 - [A joiner's load](slow-start.md)
 - [Prepared statements that outlive their table definition](stale-prepared-statements.md)
 - [The rate of streaming to a joiner](streaming-rate.md)
