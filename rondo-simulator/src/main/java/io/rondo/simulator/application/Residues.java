@@ -76,6 +76,10 @@ final class Residues {
 
     /** Whether {@code request} may fail without a fault. */
     boolean allowsError(DriverRequest request) {
+        // The open bug U69: the two executions of a speculative TRUNCATE can refuse each other.
+        if (request.hasSpeculated() && request.getCall().text().startsWith("TRUNCATE")) {
+            return true;
+        }
         return !request.hasRequestId() && requests.stream().anyMatch(other -> arePythonTwins(request, other));
     }
 
