@@ -33,6 +33,8 @@ its abandoned batches, a copy that meets the permit of a challenge, a CAS that i
 
 The first campaign failed 23 of 600 seeds: 17 with appends, and 6 with a CAS reported as lost. The allowances for W92, for that CAS and for U69 were added after these failures.
 
+A later change that challenges repeated appends made W92 rarer, and seed 9 then found a regression: the challenge gave a resent Node.js batch a new timestamp before the history had seen its old one.
+
 | Planted bug | Violations in 60 seeds |
 |---|---|
 | `resend-overtaken-copy-runs` | 4 of `NO_LATE_COPY` |

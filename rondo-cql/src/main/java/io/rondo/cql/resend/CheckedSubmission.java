@@ -185,7 +185,9 @@ final class CheckedSubmission implements Callback<byte[]> {
 
     /** Does what the history would demand, without the transaction that would find that out. */
     private void resolveHint(Hint hint) {
-        int suspicions = (RESPONSE_SUSPICIONS | CUMULATIVE.getMaskIf(hint.isCumulative())) & ~waivedSuspicions;
+        // A challenge can renew the timestamp by which the history would have recognized this write as a duplicate.
+        boolean mayChallenge = hint.isCumulative() && identity.exactFingerprint() == WriteIdentity.NO_FINGERPRINT;
+        int suspicions = (RESPONSE_SUSPICIONS | CUMULATIVE.getMaskIf(mayChallenge)) & ~waivedSuspicions;
         askWitnesses(hint.witnesses(), isSentConcurrently, status -> {
             if (status == ResponseStatus.UNREACHABLE) {
                 frame.guard.hints.removeHint(hint);
