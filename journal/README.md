@@ -13,6 +13,7 @@ versions are measured against it.
 - [Catch-up, repair and the scrub with large ranges](catch-up.md)
 - [Copies at 15 GB a node](large-copies.md)
 - [Hedging in the client](client-hedging.md)
+- [Exactly-once plug-ins for the drivers](driver-plugins.md)
 - [Histories in place of receipts](write-histories.md)
 - [The client pipeline](client-pipeline.md)
 - [Statements on bytes](statements-on-bytes.md)
@@ -36,6 +37,7 @@ versions are measured against it.
 - [Tests that became milder](loosened-tests.md)
 - [Measurements](measurements.md)
 - [The figures of release 0.4.0](figures-of-0.4.0.md)
+- [The figures of release 0.6.0](figures-of-0.6.0.md)
 - [Where the engine departs from the model-checked protocol](protocol-changes.md)
 - [Proposals below the watermark](proposals-below-the-watermark.md)
 - [Assigning ranges to nodes, and telling drivers](range-assignment.md)

@@ -83,7 +83,7 @@ The tester's script sold 18 items twice before, and none in two runs after. Test
 
 ## Cost
 
-The main job's peak fell by a third with the first fixes of 0.6.0, and [further since](../../docs/performance.md#cost-of-the-fixes-in-060). The receipts are the likely cause: trades, which have none, did not slow down. They were not measured alone.
+The main job's peak fell by a third with the first fixes of 0.6.0, and [further since](../figures-of-0.6.0.md). The receipts are the likely cause: trades, which have none, did not slow down. They were not measured alone.
 
 A new command tag and key space. Each such write reads and stores one more row of 53 bytes, for an hour and until the sweep reaches it, and hashes the rows that it names.
 It allocates about 6 KB instead of under 2.8 KB, and the two budgets of `StatementAllocationTest` were raised for that. An application that repeats a write with a timestamp

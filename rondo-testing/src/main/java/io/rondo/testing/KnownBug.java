@@ -16,7 +16,7 @@ public final class KnownBug {
         } catch (AssertionError expected) {
             return;
         }
-        throw new AssertionError(
-                "bug " + bugId + " did not show; if it is fixed, remove expectFailure and its entry in the README");
+        throw new AssertionError("bug " + bugId
+                + " did not show; if it is fixed, remove expectFailure and its entry in docs/known-issues.md");
     }
 }
