@@ -24,7 +24,7 @@ public record FunctionCall(ScalarFunction function, List<Operand> arguments) imp
         for (Operand argument : arguments) {
             ByteView value = argument.getValue(rows);
             rows.addComputedBytes(Integer.BYTES + (value == null ? 0 : value.getLength()));
-            if (value == null && function.isOperator()) {
+            if (value == null && function.isOperator() && !rows.isEvaluatingResult()) {
                 throw invalid(Operation.NULL_OPERAND_ERROR);
             }
             values.add(ByteView.toNullableArray(value));

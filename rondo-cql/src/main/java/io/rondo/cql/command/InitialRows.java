@@ -7,6 +7,7 @@ import io.rondo.cql.row.Cell;
 import io.rondo.cql.row.Limits;
 import io.rondo.cql.row.StoredRow;
 import io.rondo.protocol.api.Workspace;
+import io.rondo.protocol.bytes.ByteView;
 import io.rondo.protocol.ring.ClockGaps;
 import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Write;
@@ -50,6 +51,7 @@ final class InitialRows {
     private int loadedRowCount;
     private int cachedElementCount;
     private boolean isNanGreatest;
+    private boolean isEvaluatingResult;
     private long computedBytes;
     private @Nullable ProgramResolver resolver;
 
@@ -121,6 +123,21 @@ final class InitialRows {
 
     ClockGaps getClockGaps() {
         return clockGaps;
+    }
+
+    /** Evaluates an {@code operand} of the result. As in a SELECT, arithmetic on null gives null there, because it is never stored. */
+    @Nullable
+    ByteView evaluateResult(Operand operand) {
+        isEvaluatingResult = true;
+        try {
+            return operand.getValue(this);
+        } finally {
+            isEvaluatingResult = false;
+        }
+    }
+
+    boolean isEvaluatingResult() {
+        return isEvaluatingResult;
     }
 
     long getComputedBytes() {

@@ -87,7 +87,7 @@ final class ProgramResolver {
 
     List<byte @Nullable []> evaluateReturnedValues() {
         List<byte @Nullable []> values = new ArrayList<>(logic.returnedValues().size());
-        logic.returnedValues().forEach(operand -> values.add(evaluateAndRetain(operand)));
+        logic.returnedValues().forEach(operand -> values.add(retainValue(rows.evaluateResult(operand))));
         return values;
     }
 
@@ -260,7 +260,10 @@ final class ProgramResolver {
     }
 
     private byte @Nullable [] evaluateAndRetain(Operand operand) {
-        ByteView value = operand.getValue(rows);
+        return retainValue(operand.getValue(rows));
+    }
+
+    private byte @Nullable [] retainValue(@Nullable ByteView value) {
         if (value == null) {
             return null;
         }

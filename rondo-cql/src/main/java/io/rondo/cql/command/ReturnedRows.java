@@ -30,9 +30,9 @@ public record ReturnedRows(List<ReturnedRow> rows, boolean readsInitialRows) {
             boolean isLive = state.getRow(row.rowIndex()).isLive();
             values.add(isLive ? new byte[0] : null);
             for (Operand operand : row.values()) {
-                // Arithmetic on an absent row would turn a failed condition into an error.
+                // Every expression on an absent row is null, even a call of coalesce.
                 byte[] value =
-                        isLive || !operand.isComputed() ? ByteView.toNullableArray(operand.getValue(state)) : null;
+                        isLive || !operand.isComputed() ? ByteView.toNullableArray(state.evaluateResult(operand)) : null;
                 state.addComputedBytes(value == null ? 0 : value.length);
                 values.add(value);
             }

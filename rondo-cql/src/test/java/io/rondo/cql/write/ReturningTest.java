@@ -33,6 +33,33 @@ final class ReturningTest {
     }
 
     @Test
+    void arithmeticOnNullReturnsNullAsInSelect() {
+        assertThat(session.run(
+                        "INSERT INTO wallets (player) VALUES (1) RETURNING coins + 1, coalesce(coins * 2, 7)"))
+                .containsExactly("null, 7");
+        assertThat(runWithId("UPDATE wallets SET coins -= 30 WHERE player = 1 IF coins >= 30 RETURNING coins * 2"))
+                .containsExactly("false, null");
+    }
+
+    @Test
+    void selectedArithmeticOnAnAbsentRowDoesNotPreventTheElseBranch() {
+        String transaction = """
+                BEGIN TRANSACTION
+                  LET letter = (SELECT reward FROM mail WHERE player = 1 LIMIT 1);
+                  SELECT letter.reward * 2;
+                  IF letter IS NOT NULL THEN
+                    DELETE FROM mail WHERE player = 1;
+                  ELSE
+                    UPDATE wallets SET coins = %s WHERE player = 1;
+                  END IF
+                COMMIT TRANSACTION""";
+        assertThat(runWithId(transaction.formatted("5"))).containsExactly("false, null");
+        assertThatThrownBy(() -> runWithId(transaction.formatted("letter.reward * 2")))
+                .hasMessageContaining("Arithmetic on a null value");
+        assertThat(session.run("SELECT coins FROM wallets WHERE player = 1")).containsExactly("5");
+    }
+
+    @Test
     void resendReturnsTheFirstResultAlsoAfterASchemaChange() {
         session.run("INSERT INTO wallets (player, coins, returning) VALUES (1, 50, [1])");
         String update = "UPDATE wallets USING REQUEST_ID %s SET coins += 1, returning += [2] WHERE player = 1"
