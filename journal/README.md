@@ -19,6 +19,7 @@ versions are measured against it.
 - [Statements on bytes](statements-on-bytes.md)
 - [Snapshots of named partitions, and arithmetic in batches](snapshots-and-debits.md)
 - [Expressions, and reads on demand](expressions.md)
+- [Purchases under faults](purchase-check.md)
 - [The garbage collector](collector.md)
 - [One admission controller](admission.md)
 - [One request pipeline with one deadline](request-pipeline.md)

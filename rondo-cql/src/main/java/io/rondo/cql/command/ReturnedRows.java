@@ -31,8 +31,9 @@ public record ReturnedRows(List<ReturnedRow> rows, boolean readsInitialRows) {
             values.add(isLive ? new byte[0] : null);
             for (Operand operand : row.values()) {
                 // Every expression on an absent row is null, even a call of coalesce.
-                byte[] value =
-                        isLive || !operand.isComputed() ? ByteView.toNullableArray(state.evaluateResult(operand)) : null;
+                byte[] value = isLive || !operand.isComputed()
+                        ? ByteView.toNullableArray(state.evaluateResult(operand))
+                        : null;
                 state.addComputedBytes(value == null ? 0 : value.length);
                 values.add(value);
             }

@@ -34,8 +34,7 @@ final class ReturningTest {
 
     @Test
     void arithmeticOnNullReturnsNullAsInSelect() {
-        assertThat(session.run(
-                        "INSERT INTO wallets (player) VALUES (1) RETURNING coins + 1, coalesce(coins * 2, 7)"))
+        assertThat(session.run("INSERT INTO wallets (player) VALUES (1) RETURNING coins + 1, coalesce(coins * 2, 7)"))
                 .containsExactly("null, 7");
         assertThat(runWithId("UPDATE wallets SET coins -= 30 WHERE player = 1 IF coins >= 30 RETURNING coins * 2"))
                 .containsExactly("false, null");
