@@ -155,7 +155,7 @@ public record Scenario(
         return new Scenario(
                 name + "-upgrade",
                 nodeCount,
-                workloads,
+                workloads.stream().map(type -> type == WorkloadType.TRANSACTION ? WorkloadType.TRANSACTION_IN_UPGRADE : type).toList(),
                 List.of(List.of(UpgradeFaults::upgradeCluster)),
                 false,
                 startOptions);

@@ -27,6 +27,7 @@ final class TransactionWorkload implements Workload {
     private static final int CALLS_PER_GROUP = 100;
 
     private final Keyspace keyspace;
+    private final boolean requiresAppliedColumn;
     private final PreparedStatement selectPartition;
     private final PreparedStatement selectGroup;
     private final PreparedStatement insertPair;
@@ -36,8 +37,9 @@ final class TransactionWorkload implements Workload {
     private final List<List<Long>> groups = new ArrayList<>();
     private final Map<String, Long> seenVersions = new ConcurrentHashMap<>();
 
-    TransactionWorkload(Keyspace keyspace) {
+    TransactionWorkload(Keyspace keyspace, boolean requiresAppliedColumn) {
         this.keyspace = keyspace;
+        this.requiresAppliedColumn = requiresAppliedColumn;
         keyspace.createTable(TABLE, Slot.COLUMNS);
         selectPartition = keyspace.prepareStatement("SELECT id, slot, version FROM $.cells WHERE id = ?");
         selectGroup = keyspace.prepareStatement("SELECT id, slot, version FROM $.cells WHERE id IN (?, ?, ?)");
@@ -196,8 +198,7 @@ final class TransactionWorkload implements Workload {
                     Row row = rows.getFirst();
                     Map<String, Long> observed = Map.of(
                             source.getKey(), row.getLong("a.version"), target.getKey(), row.getLong("b.version"));
-                    // In a rolling upgrade, nodes of release 0.6.0 omit that column.
-                    boolean isApplied = row.getColumnDefinitions().contains("[applied]")
+                    boolean isApplied = requiresAppliedColumn || row.getColumnDefinitions().contains("[applied]")
                             ? Answer.isApplied(rows)
                             : observed.equals(expected);
                     observeVersions(isApplied ? written : observed);

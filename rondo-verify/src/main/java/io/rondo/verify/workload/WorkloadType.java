@@ -13,6 +13,8 @@ public enum WorkloadType {
     /** Rows that must outlive the run. */
     LONG_EXPIRY,
     TRANSACTION,
+    /** As {@link #TRANSACTION}, and accepts the results of release 0.6.0, which have no column {@code [applied]}. */
+    TRANSACTION_IN_UPGRADE,
     TRADE,
     DROP;
 
@@ -24,7 +26,7 @@ public enum WorkloadType {
             case DELETION -> new DeletionWorkload(keyspace);
             case EXPIRY -> new ExpiryWorkload(keyspace, Duration.ofSeconds(1));
             case LONG_EXPIRY -> new ExpiryWorkload(keyspace, Duration.ofDays(1));
-            case TRANSACTION -> new TransactionWorkload(keyspace);
+            case TRANSACTION, TRANSACTION_IN_UPGRADE -> new TransactionWorkload(keyspace, this == TRANSACTION);
             case TRADE -> new TradeWorkload(keyspace);
             case DROP -> new DropWorkload(keyspace);
         };
