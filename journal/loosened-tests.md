@@ -78,3 +78,17 @@ Another model, which wrote none of them, checked these.
 | `ProtocolChecker` allows a commit after an invalidation. | That is right only if a lost majority alone stored the invalidation. It also allowed invalidations from after the loss. | **Tightened** to earlier ones. |
 | `ClusterTimeChecker` compares times without their gaps. | The old form would reject every step, but nothing in its place checked the gaps. | **Tightened**: nodes must agree on the gaps, and none may shorten a TTL that any node could have started. |
 | `TransitionChecker` allows two joiners. | The joint phase needs majorities of both sets, so that is safe. It was allowed for every range. | **Tightened** to the metadata range. |
+
+## The redesigns of 0.7.0
+
+A model that wrote none of these changes compared them with `c3314bcd`, by reading.
+
+| Change | Verdict |
+|---|---|
+| `verify` accepted a transaction's result without `[applied]` in every run. | **Tightened** to runs with `--upgrade-from`. It would have missed a return of W86. |
+| `ReleaseCompatibilityIT` expects `Invalid` with the status for one resend of a release before 0.6.0, and omits the others that return rows. | **Weaker**, as is the product: 0.6.0 returned those rows. The resend of the applied transaction is no longer sent, so nothing there checks that it does not run again. |
+| `RequestRetentionIT` accepts either the result or an error for requests of 0.4.0 and 0.5.0. | **Weaker**, and justified by the rule that such an ID may get an error but never runs again. It still checks the rows, but would pass if all those resends got errors. W78's expected failure was deleted, not turned into an assertion. |
+| `RequestOwnerTest` lets a request apply after another role got `ABORTED`. | **Weaker**: it now asserts what 0.6.0 treated as a regression. See [K14](bugs/K14-abort-by-another-role.md). |
+| `ResentWriteTest` retries as default policies do, expects other error types, and spaces late copies by 1 ms, not 1 µs. | The retries and error types are justified, and five expected failures became assertions. **Weaker** in three ways: that test lost the spacing of 1 µs, two tests overwrite from another client only, and `responseIsPendingUntilItIsFlushed` runs only at the previous feature level. |
+| `ClockIT` no longer expects a step to expire a row. | Justified: it asserts the new rule that a step shortens no TTL (K6). |
+| `LargeInputIT` expects a large `count(*)` to succeed. | Justified: its refusal was U65. The heap check remains. The test does not check the count. |

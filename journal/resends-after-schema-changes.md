@@ -29,3 +29,9 @@ A valid write takes steps 2 and 3 only for a day after its table got another key
 - A `PREPARE` has no request ID, so its error cannot have a status. The request is then never sent. A node accepts the `PREPARE` of an invalid write under a recorded definition if an `EXECUTE` waits for it, or if gocql sends it with `USING REQUEST_ID`.
 - gocql sends the same `PREPARE` before a resend and before a new write, and never forgets the types of the response unless an `EXECUTE` fails. The resend needs the former types, and the new write needs a refusal, or it cannot encode its values once the column returns with another type. No response serves both.
 - Above 4 MiB of keys, about 65,000 differently named tables in 48 hours, `CREATE TABLE` is refused.
+
+## Review
+
+Another model read the argument for the first two limits, and ran nothing for it. It holds for a server with unchanged drivers: the two `PREPARE` frames are equal, and need opposite responses.
+It does not show that no fix exists in a client. A plug-in knows that it has sent an earlier attempt, so it can report an unknown outcome and query the status.
+The second limit is also a choice: refusing that `PREPARE` would remove the stale types, and extend the first limit to those resends.

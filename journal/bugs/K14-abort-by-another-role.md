@@ -15,3 +15,8 @@
 - **Limit.** If the role's own request has not run, a query on `system.transactions` gets the status of another role's request with that ID on any table that both may modify.
 
 **In 0.7.0.** Fixed by a narrower meaning of `ABORTED`. An abort has an owner again: it stops the requests of the querying role, and those of any role that name a table which the querying role may modify. The answer speaks for exactly those requests. IDs of version 7 have owners too, because a role could learn one and use it first. With logins, each such command and outcome carries the names of its role and tables. Test: `RequestOwnerTest`, for both versions.
+
+**Review.** Another model read that fix. `ABORTED` agrees with the data if the query comes from the request's role, or from one that may modify a table of the request.
+It can disagree for a use that the manual of 0.6.0 allowed: a reconciliation role with `MODIFY` only on its own table queries `system.transactions` for another role's request that is still in transit.
+It gets `ABORTED`, and the request then applies, as `roleCannotAbortARequestOnTablesThatItMayNotModify` asserts. So the argument above still holds, and the fix replaces a refused request by a misleading status.
+Only the upgrade step in the changelog prevents that. For a request that has already run, such a role gets an error, which makes the missing grant likely to be noticed.

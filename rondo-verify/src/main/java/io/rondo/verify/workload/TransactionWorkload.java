@@ -198,9 +198,10 @@ final class TransactionWorkload implements Workload {
                     Row row = rows.getFirst();
                     Map<String, Long> observed = Map.of(
                             source.getKey(), row.getLong("a.version"), target.getKey(), row.getLong("b.version"));
-                    boolean isApplied = requiresAppliedColumn || row.getColumnDefinitions().contains("[applied]")
-                            ? Answer.isApplied(rows)
-                            : observed.equals(expected);
+                    boolean isApplied =
+                            requiresAppliedColumn || row.getColumnDefinitions().contains("[applied]")
+                                    ? Answer.isApplied(rows)
+                                    : observed.equals(expected);
                     observeVersions(isApplied ? written : observed);
                     return Answer.createWrite(isApplied, observed);
                 });
