@@ -199,7 +199,7 @@ final class TransactionWorkload implements Workload {
                     Map<String, Long> observed = Map.of(
                             source.getKey(), row.getLong("a.version"), target.getKey(), row.getLong("b.version"));
                     boolean isApplied =
-                            requiresAppliedColumn || row.getColumnDefinitions().contains("[applied]")
+                            (requiresAppliedColumn || row.getColumnDefinitions().contains("[applied]"))
                                     ? Answer.isApplied(rows)
                                     : observed.equals(expected);
                     observeVersions(isApplied ? written : observed);
