@@ -39,7 +39,7 @@ class CampaignTest {
     void archiveHoldsTheSerialOrder(boolean hasRingChanges) {
         Campaign campaign = Campaign.run(
                 1,
-                Long.getLong("rondo.seeds", 100),
+                Long.getLong("rondo.seeds", hasRingChanges ? 150 : 100),
                 new Simulation.Mode(hasRingChanges, false, false, true),
                 THREAD_COUNT,
                 1);
