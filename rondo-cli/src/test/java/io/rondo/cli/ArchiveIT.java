@@ -169,6 +169,18 @@ class ArchiveIT {
             file = files.max(Comparator.comparingLong(each -> each.toFile().length()))
                     .orElseThrow();
         }
+        // A range can have several base copies, and a restore needs only one.
+        String rangePrefix = file.getFileName().toString().split("-", -1)[0];
+        try (Stream<Path> files = Files.list(store.resolve("base"))) {
+            List<Path> copies = files.filter(
+                            each -> each.getFileName().toString().startsWith(rangePrefix))
+                    .sorted()
+                    .toList();
+            file = copies.getFirst();
+            for (Path laterCopy : copies.subList(1, copies.size())) {
+                Files.delete(laterCopy);
+            }
+        }
         byte[] original = Files.readAllBytes(file);
         byte[] altered = original.clone();
         altered[altered.length / 2] ^= 1;
