@@ -171,24 +171,28 @@ class ArchiveIT {
         }
         // A range can have several base copies, and a restore needs only one.
         String rangePrefix = file.getFileName().toString().split("-", -1)[0];
+        List<Path> copies;
         try (Stream<Path> files = Files.list(store.resolve("base"))) {
-            List<Path> copies = files.filter(
-                            each -> each.getFileName().toString().startsWith(rangePrefix))
-                    .sorted()
+            copies = files.filter(each -> each.getFileName().toString().startsWith(rangePrefix))
                     .toList();
-            file = copies.getFirst();
-            for (Path laterCopy : copies.subList(1, copies.size())) {
-                Files.delete(laterCopy);
-            }
         }
-        byte[] original = Files.readAllBytes(file);
-        byte[] altered = original.clone();
-        altered[altered.length / 2] ^= 1;
-        Files.write(file, altered);
-        assertThat(tryAdmin(target, restore).err()).contains(file + " is damaged", "no time is restorable");
-        Files.delete(file);
+        List<byte[]> originals = new ArrayList<>();
+        for (Path copy : copies) {
+            byte[] altered = Files.readAllBytes(copy);
+            originals.add(altered.clone());
+            altered[altered.length / 2] ^= 1;
+            Files.write(copy, altered);
+        }
+        assertThat(tryAdmin(target, restore).err())
+                .containsAnyOf(copies.stream().map(copy -> copy + " is damaged").toArray(String[]::new))
+                .contains("no time is restorable");
+        for (Path copy : copies) {
+            Files.delete(copy);
+        }
         assertThat(tryAdmin(target, restore).err()).containsPattern("base/range\\d+-\\* is missing");
-        Files.write(file, original);
+        for (int index = 0; index < copies.size(); index++) {
+            Files.write(copies.get(index), originals.get(index));
+        }
     }
 
     private static void interruptRestore(TestCluster target, String restore) throws Exception {
