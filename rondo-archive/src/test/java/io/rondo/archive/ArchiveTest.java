@@ -95,6 +95,23 @@ class ArchiveTest {
     }
 
     @Test
+    void defaultTimeIsRefusedIfAGapFollowsIt() throws Exception {
+        writeBases(10, 12);
+        writeSegment(1, 10, 15);
+        String missingKey = writeSegment(1, 15, 20);
+        writeSegment(1, 20, 60);
+        archive.getStore().delete(missingKey);
+        assertThatThrownBy(() -> loadCatalog().resolvePoint(null))
+                .hasMessageContainingAll(missingKey + " is missing", "time is 1970-01-01T00:00:15Z");
+        assertThat(loadCatalog().resolvePoint(Instant.ofEpochSecond(15))).isEqualTo(15 * SECOND);
+
+        writeBases(40, 41);
+        // The loss of all nodes can leave a hole in the last seconds of the log, which is no gap.
+        writeSegment(2, 62, 63);
+        assertThat(loadCatalog().resolvePoint(null)).isEqualTo(60 * SECOND);
+    }
+
+    @Test
     void logDoesNotJoinAcrossRecoveryWithDataLoss() throws Exception {
         writeBases(10, 12);
         writeSegment(1, 10, 20);

@@ -4,6 +4,7 @@ import io.rondo.archive.format.BaseKey;
 import io.rondo.archive.format.ClockSample;
 import io.rondo.archive.store.ObjectStore;
 import io.rondo.protocol.ring.Ranges;
+import io.rondo.protocol.txn.Timestamp;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -104,7 +105,7 @@ public final class Catalog {
         return ranges;
     }
 
-    /** The point of {@code time}, which may not be restorable, or else the latest restorable point. */
+    /** The point of {@code time}, which may not be restorable, or else the latest restorable point, which no gap may follow. */
     public long resolvePoint(@Nullable Instant time) throws IOException {
         if (time == null) {
             if (windows.isEmpty()) {
@@ -117,7 +118,9 @@ public final class Catalog {
                         range < 0 ? "its ranges have no time in common" : describeLack(range, Long.MAX_VALUE),
                         0);
             }
-            return windows.getLast().lastMicros();
+            long latestMicros = windows.getLast().lastMicros();
+            checkNoGapFollows(latestMicros);
+            return latestMicros;
         }
         long pointMicros = calendar.toClusterMicros(time);
         // Each date within a reported window must be restorable, although the offset of the calendar varies.
@@ -138,6 +141,21 @@ public final class Catalog {
                         calendar.toInstant(pointMicros) + " cannot be restored",
                         describeLack(range, pointMicros),
                         pointMicros));
+    }
+
+    private void checkNoGapFollows(long pointMicros) throws IOException {
+        long logEndMicros = segments.stream()
+                .flatMap(segment -> segment.intervals().stream())
+                .mapToLong(interval -> Timestamp.toClusterMicros(interval.toMicros()))
+                .max()
+                .orElseThrow();
+        if (listGaps(logEndMicros).stream().anyMatch(gap -> gap.lastMicros() >= pointMicros)) {
+            throw createRefusal(
+                    "a gap follows the latest restorable time, although the log continues until "
+                            + calendar.toInstant(logEndMicros),
+                    "pass --time to accept the loss of the later writes",
+                    pointMicros);
+        }
     }
 
     private static Stream<Window> streamGaps(RangeLog log, Base base, long nowMicros) {
