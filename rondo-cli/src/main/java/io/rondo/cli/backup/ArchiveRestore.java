@@ -184,7 +184,8 @@ public final class ArchiveRestore implements AutoCloseable {
     private static boolean isPending(Catalog catalog, Instant requestedTime) throws IOException {
         return Duration.between(requestedTime, Instant.now()).abs().compareTo(RECENT_TIME) < 0
                 && !catalog.getWindows().isEmpty()
-                && catalog.resolvePoint(requestedTime) > catalog.getWindows().getLast().lastMicros();
+                && catalog.resolvePoint(requestedTime)
+                        > catalog.getWindows().getLast().lastMicros();
     }
 
     private String formatTime(ArchivePoint point) {
