@@ -92,3 +92,10 @@ A model that wrote none of these changes compared them with `c3314bcd`, by readi
 | `ResentWriteTest` retries as default policies do, expects other error types, and spaces late copies by 1 ms, not 1 µs. | The retries and error types are justified, and five expected failures became assertions. **Weaker** in three ways: that test lost the spacing of 1 µs, two tests overwrite from another client only, and `responseIsPendingUntilItIsFlushed` runs only at the previous feature level. |
 | `ClockIT` no longer expects a step to expire a row. | Justified: it asserts the new rule that a step shortens no TTL (K6). |
 | `LargeInputIT` expects a large `count(*)` to succeed. | Justified: its refusal was U65. The heap check remains. The test does not check the count. |
+
+## Changes of 0.7.0 that still need an independent check
+
+- `CampaignTest.archiveHoldsTheSerialOrder` expects seed 53 to fail ([U90](bugs/U90-archive-gap-after-a-move.md)), and runs 150 seeds with ring changes, because 100 reached no failed base scan.
+- `ArchiveIT` damages every base copy of a range. It failed once when it damaged one; that a second copy existed is inferred from the code.
+- `Residues` in the simulator gained three allowances after seeds failed: W92, U69, and a winning CAS that is marked as idempotent.
+- `NativeProtocolTest` tolerates timeouts for mutated frames, and the test of concurrent password changes accepts two errors.

@@ -42,6 +42,15 @@ Hence a head of at most 255 bytes, which every write replaces, and a tail that c
 In a profile of the main job, the history takes about a fifth of the event loops' time: 5% for writing its row on three replicas, 5% for reading two rows, 4% for the check, 2% for messages and the journal, and 2.5% at the coordinator.
 These shares are estimates from one profile on a busy machine. [Performance](../docs/performance.md) has the totals.
 
+Each row is one comparison with 0.5.0 on a quiet machine, as the ratio of the medians of three alternating runs. The commits also hold other changes, so no gain was measured alone.
+
+| Commit | Peak | Drop by claim | Drop by read and CAS |
+|---|---|---|---|
+| `b624bfc6`, the first version | 0.68 | 0.44 | 0.56 |
+| `a0835c75`: a failed condition scans no tail and hashes no row; with the new pipeline and expressions | 0.60 | 0.61 | 0.53 |
+
+The goal of 0.85 is missed. The history nearly doubles the journal, from 490 to 945 bytes for an operation, and the profile is flat, so tuning is unlikely to close the gap.
+
 ## What was kept
 
 Statements on the schema and the roles keep the rules of 0.6.0, with their waits ([W54](bugs/W54-late-copy-of-truncate.md), [W84](bugs/W84-speculative-schema-change-fails.md)). The Java driver completes such a request only after
