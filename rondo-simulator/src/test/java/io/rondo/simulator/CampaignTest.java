@@ -42,7 +42,7 @@ class CampaignTest {
                 Long.getLong("rondo.seeds", hasRingChanges ? 150 : 100),
                 new Simulation.Mode(hasRingChanges, false, false, true),
                 THREAD_COUNT,
-                1);
+                2);
         var violationsBySeed = new TreeMap<>(campaign.getViolationsBySeed());
         if (hasRingChanges) {
             Throwable gapAfterMove = violationsBySeed.remove(53L);
