@@ -20,3 +20,13 @@
 It can disagree for a use that the manual of 0.6.0 allowed: a reconciliation role with `MODIFY` only on its own table queries `system.transactions` for another role's request that is still in transit.
 It gets `ABORTED`, and the request then applies, as `roleCannotAbortARequestOnTablesThatItMayNotModify` asserts. So the argument above still holds, and the fix replaces a refused request by a misleading status.
 Only the upgrade step in the changelog prevents that. For a request that has already run, such a role gets an error, which makes the missing grant likely to be noticed.
+
+**Why that role gets no error.** A query by transaction ID that finds nothing is the same frame on the same state whether the role's own request was lost or another role's is in transit. So one of three properties must go:
+
+| Given up | Effect |
+|---|---|
+| A role settles its own request by transaction ID | An error for the unrelated role is one for every role that may not modify all tables. P3 and the plug-ins' status call would fail for each such service. |
+| An unrelated role cannot abort a request | As in 0.6.0. A grant that restores the first property would have to go to every service, with the same effect. |
+| `ABORTED` holds for requests outside the role's tables | Chosen. Such a query already fails for every request that has run, so no working program relies on it. |
+
+`statusThatAnUnrelatedRoleGetsAgreesWithTheData` is expected to fail.

@@ -10,6 +10,7 @@ import com.datastax.oss.protocol.internal.response.result.Rows;
 import io.rondo.cql.Murmur3Partitioner;
 import io.rondo.cql.type.Values;
 import io.rondo.protocol.ring.FeatureLevel;
+import io.rondo.testing.KnownBug;
 import java.io.IOException;
 import java.util.List;
 import java.util.UUID;
@@ -74,6 +75,15 @@ class RequestOwnerTest extends LoginTestBase {
         assertThat(readStatus(admin, STATUS_BY_ID)).isEqualTo("APPLIED");
         assertThat(readStatus(guest, query)).isEqualTo("ABORTED");
         assertError(guest.query(insert), ErrorCode.INVALID, "ABORTED");
+    }
+
+    @Test
+    void statusThatAnUnrelatedRoleGetsAgreesWithTheData() throws IOException {
+        assertThat(readStatus(guest, STATUS_BY_ID)).isEqualTo("ABORTED");
+
+        shop.query(credit);
+
+        KnownBug.expectFailure("K14", () -> assertThat(readCoins()).isZero());
     }
 
     @Test
