@@ -47,6 +47,7 @@ import io.rondo.membership.state.AcceptedLoss;
 import io.rondo.membership.state.Address;
 import io.rondo.membership.state.AdminResult;
 import io.rondo.membership.state.ClusterParameters;
+import io.rondo.membership.state.ClusterPolicy;
 import io.rondo.membership.state.ClusterState;
 import io.rondo.membership.state.ClusterStateCodec;
 import io.rondo.membership.state.LossReport;
@@ -63,6 +64,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -301,6 +303,12 @@ public final class Membership {
     /** Reverses the join, decommission or removal of a node. */
     public void cancel(int nodeId, Consumer<AdminResult> callback) {
         directory.cancel(nodeId, callback);
+    }
+
+    /** Applies {@code change} to the cluster's policy, possibly several times until one compare-and-set succeeds. */
+    public void updatePolicy(
+            UnaryOperator<ClusterPolicy> change, String successMessage, Consumer<AdminResult> callback) {
+        directory.updatePolicy(change, successMessage, callback);
     }
 
     /** Starts the archive with {@code options}, or stops it if they are null. */

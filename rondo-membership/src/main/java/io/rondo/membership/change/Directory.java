@@ -8,6 +8,7 @@ import io.rondo.membership.register.RegisterName;
 import io.rondo.membership.register.Registers;
 import io.rondo.membership.runtime.Context;
 import io.rondo.membership.state.AdminResult;
+import io.rondo.membership.state.ClusterPolicy;
 import io.rondo.membership.state.ClusterState;
 import io.rondo.membership.state.Node;
 import io.rondo.protocol.ring.ArchiveConfig;
@@ -18,6 +19,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Handles requests to change the node directory: those of operators, and those of nodes that ask to join. */
@@ -53,6 +55,19 @@ public final class Directory {
                 callback);
     }
 
+    public void updatePolicy(
+            UnaryOperator<ClusterPolicy> change, String successMessage, Consumer<AdminResult> callback) {
+        updater.submit(
+                editor -> {
+                    if (!editor.getBase().getFeatureLevel().supportsRelease07()) {
+                        return AdminResult.refuse("this operation needs release 0.7.0 or later on every node");
+                    }
+                    editor.updatePolicy(change);
+                    return AdminResult.accept(successMessage);
+                },
+                callback);
+    }
+
     public void cancel(int nodeId, Consumer<AdminResult> callback) {
         updater.submit(editor -> rules.cancel(editor, nodeId), callback);
     }
@@ -72,7 +87,7 @@ public final class Directory {
     public void onJoinRequest(Envelope envelope, JoinRequest request) {
         ClusterState state = context.getRegisteredState();
         Node known = state.findNode(request.hostId());
-        if (known != null && known.descriptor().equals(request.descriptor())) {
+        if (known != null && known.descriptor().equals(request.descriptor().restrictTo(state.getFeatureLevel()))) {
             context.send(envelope.address(), registers.createReply(List.of()));
             return;
         }

@@ -11,8 +11,10 @@ import io.rondo.membership.runtime.Identity;
 import io.rondo.membership.state.Address;
 import io.rondo.membership.state.ClusterState;
 import io.rondo.membership.state.Node;
+import io.rondo.membership.state.NodeDescriptor;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Asks the seeds in turn for an entry in the directory, until the directory describes this node as it is configured. */
 public final class Joiner {
@@ -27,20 +29,18 @@ public final class Joiner {
     private final int replacedNodeId;
     private int attemptCount;
     private long nextWarningMicros;
-    private String failureReason;
+    private @Nullable String refusalReason;
 
     public Joiner(Context context, List<Address> seeds, int replacedNodeId) {
         this.context = context;
         this.seeds = seeds;
         this.replacedNodeId = replacedNodeId;
-        this.failureReason =
-                "none of the seeds " + listOtherSeeds() + " has answered as a member; a new cluster needs 'admin init'";
         this.nextWarningMicros = context.getNowMicros() + WARNING_INTERVAL_MICROS;
     }
 
     public void requestJoin() {
         ClusterState state = context.findState() == null ? null : context.getRegisteredState();
-        if (state != null && state.getNode(context.getNodeId()).descriptor().equals(context.descriptor)) {
+        if (state != null && state.getNode(context.getNodeId()).descriptor().equals(getRegistrableDescriptor())) {
             nextWarningMicros = context.getNowMicros() + CHECK_INTERVAL_MICROS + WARNING_INTERVAL_MICROS;
             context.scheduler.schedule(CHECK_INTERVAL_MICROS, this::requestJoin);
             return;
@@ -64,7 +64,7 @@ public final class Joiner {
             context.host
                     .listener()
                     .onWarning("this node is not registered at " + context.descriptor.address() + " yet: "
-                            + failureReason);
+                            + describeFailure());
         }
         context.scheduler.schedule(RETRY_INTERVAL_MICROS, this::requestJoin);
     }
@@ -78,11 +78,26 @@ public final class Joiner {
     }
 
     public void onRefusal(JoinRefusal refusal) {
-        failureReason = refusal.reason();
+        refusalReason = refusal.reason();
+    }
+
+    private NodeDescriptor getRegistrableDescriptor() {
+        ClusterState state = context.findState();
+        return state == null ? context.descriptor : context.descriptor.restrictTo(state.getFeatureLevel());
+    }
+
+    private String describeFailure() {
+        if (refusalReason != null) {
+            return refusalReason;
+        }
+        return context.findState() == null
+                ? "none of the seeds " + listOtherSeeds()
+                        + " has answered as a member; a new cluster needs 'admin init'"
+                : "no member has confirmed it; check that they reach this address, and their logs for failed TLS handshakes";
     }
 
     private JoinRequest createRequest() {
-        return new JoinRequest(context.identity.hostId(), context.descriptor, replacedNodeId);
+        return new JoinRequest(context.identity.hostId(), getRegistrableDescriptor(), replacedNodeId);
     }
 
     private List<Address> listOtherSeeds() {

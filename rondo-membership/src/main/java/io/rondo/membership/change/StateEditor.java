@@ -2,6 +2,7 @@ package io.rondo.membership.change;
 
 import io.rondo.membership.host.MembershipHost;
 import io.rondo.membership.ring.RingPlanner;
+import io.rondo.membership.state.ClusterPolicy;
 import io.rondo.membership.state.ClusterState;
 import io.rondo.membership.state.ClusterStateCodec;
 import io.rondo.membership.state.Departure;
@@ -31,6 +32,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** A draft of the cluster state of the next epoch. */
@@ -47,6 +49,7 @@ final class StateEditor {
     private final ArrayDeque<Departure> departures;
     private List<Gap> newClockGaps = List.of();
     private @Nullable ArchiveConfig archive;
+    private ClusterPolicy policy;
     private int nextNodeId;
     private OptionalInt drainingRelease;
     private boolean isPlanStale;
@@ -69,6 +72,7 @@ final class StateEditor {
         this.departedHostIds = new ArrayDeque<>(base.departedHostIds());
         this.departures = new ArrayDeque<>(base.departures());
         this.archive = base.topology().archive();
+        this.policy = base.policy();
         this.nextNodeId = base.nextNodeId();
         this.drainingRelease = base.drainingRelease();
     }
@@ -151,6 +155,12 @@ final class StateEditor {
         archive = config;
     }
 
+    void updatePolicy(UnaryOperator<ClusterPolicy> change) {
+        ClusterPolicy changed = change.apply(policy);
+        isChanged |= !changed.equals(policy);
+        policy = changed;
+    }
+
     void addLoss(long micros, NodeSet nodeIds, BitSet ranges) {
         losses.add(new Loss(epoch, micros, nodeIds, ranges));
         requestPlan();
@@ -201,7 +211,8 @@ final class StateEditor {
                 topology,
                 plan,
                 drainingRelease,
-                List.copyOf(departures));
+                List.copyOf(departures),
+                policy);
     }
 
     private FeatureLevel computeFeatureLevel() {

@@ -72,9 +72,7 @@ public final class StatusTable implements Liveness {
     private Node applyNewAddress(Node node) {
         Entry entry = entries.get(node.id());
         NodeDescriptor descriptor = entry == null ? null : entry.status.newDescriptor();
-        return descriptor == null
-                ? node
-                : node.withDescriptor(descriptor.withRelease(node.descriptor().release()));
+        return descriptor == null ? node : node.withDescriptor(node.descriptor().withEndpoints(descriptor));
     }
 
     /** Equal at two nodes if their tables are. */

@@ -117,6 +117,7 @@ public final class ControlCodec {
                         Wire.writeVarint(
                                 buffer.writeInt(request.replacedNodeId()),
                                 request.descriptor().release());
+                        Encoding.writeDescriptorExtension(buffer, request.descriptor());
                     },
                     ControlCodec::readJoinRequest),
             new Format<>(
@@ -171,12 +172,14 @@ public final class ControlCodec {
                         Encoding.writeUuid(buffer, reply.hostId());
                         Encoding.writeDescriptor(buffer, reply.descriptor());
                         Wire.writeVarint(buffer, reply.descriptor().release());
+                        Encoding.writeDescriptorExtension(buffer, reply.descriptor());
                     },
                     buffer -> new IdentityReply(
                             buffer.readLong(),
                             buffer.readInt(),
                             Encoding.readUuid(buffer),
-                            Encoding.readDescriptor(buffer).withRelease(Wire.readIntVarint(buffer)))),
+                            Encoding.readDescriptorExtension(
+                                    buffer, Encoding.readDescriptor(buffer).withRelease(Wire.readIntVarint(buffer))))),
             new Format<>(
                     SurveyRequest.class,
                     (buffer, request) -> buffer.writeLong(request.requestId()),
@@ -270,7 +273,10 @@ public final class ControlCodec {
         UUID hostId = Encoding.readUuid(buffer);
         NodeDescriptor descriptor = Encoding.readDescriptor(buffer);
         int replacedNodeId = buffer.readInt();
-        return new JoinRequest(hostId, descriptor.withRelease(Wire.readIntVarint(buffer)), replacedNodeId);
+        return new JoinRequest(
+                hostId,
+                Encoding.readDescriptorExtension(buffer, descriptor.withRelease(Wire.readIntVarint(buffer))),
+                replacedNodeId);
     }
 
     private static void writeVersions(ByteBuf buffer, List<Long> versions) {

@@ -32,7 +32,8 @@ public record ClusterState(
         Topology topology,
         Plan plan,
         OptionalInt drainingRelease,
-        List<Departure> departures) {
+        List<Departure> departures,
+        ClusterPolicy policy) {
 
     private static final int TIME_BASED_UUID_VERSION = 7;
 
@@ -53,7 +54,8 @@ public record ClusterState(
                 topology,
                 plan,
                 OptionalInt.empty(),
-                List.of());
+                List.of(),
+                ClusterPolicy.EMPTY);
     }
 
     /** A version 7 UUID with the time {@code foundingMicros}. */
@@ -110,7 +112,8 @@ public record ClusterState(
                 topology,
                 plan,
                 drainingRelease,
-                departures);
+                departures,
+                policy);
     }
 
     /** The finished share of the plan's moves while any node is joining, and otherwise 1. */

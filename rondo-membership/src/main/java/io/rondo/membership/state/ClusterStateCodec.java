@@ -69,6 +69,8 @@ public final class ClusterStateCodec {
                 buffer.writeLong(level.raisedMicros());
                 ArchiveConfig archive = state.topology().archive();
                 Wire.writeList(buffer, archive == null ? List.of() : List.of(archive), ClusterStateCodec::writeArchive);
+                state.nodes().forEach(node -> Encoding.writeDescriptorExtension(buffer, node.descriptor()));
+                state.policy().writeTo(buffer);
             }
         });
     }
@@ -94,11 +96,14 @@ public final class ClusterStateCodec {
                     ? new FeatureLevel(Wire.readIntVarint(buffer), buffer.readLong())
                     : FeatureLevel.PREVIOUS;
             List<ArchiveConfig> archives = readOptionalList(buffer, ClusterStateCodec::readArchive);
+            List<Node> completeNodes =
+                    level.supportsRelease07() ? readExtensions(buffer, nodesWithReleases) : nodesWithReleases;
+            ClusterPolicy policy = level.supportsRelease07() ? ClusterPolicy.readFrom(buffer) : ClusterPolicy.EMPTY;
             return new ClusterState(
                     clusterId,
                     parameters.replicationFactor(),
                     nextNodeId,
-                    nodesWithReleases,
+                    completeNodes,
                     departedHostIds,
                     new Topology(
                             Math.toIntExact(value.version()),
@@ -110,7 +115,8 @@ public final class ClusterStateCodec {
                             archives.isEmpty() ? null : archives.getFirst()),
                     plan,
                     drainingRelease,
-                    departures);
+                    departures,
+                    policy);
         });
     }
 
@@ -172,6 +178,12 @@ public final class ClusterStateCodec {
         return IntStream.range(0, nodes.size())
                 .mapToObj(index -> nodes.get(index)
                         .withDescriptor(nodes.get(index).descriptor().withRelease(releases.get(index))))
+                .toList();
+    }
+
+    private static List<Node> readExtensions(ByteBuf buffer, List<Node> nodes) {
+        return nodes.stream()
+                .map(node -> node.withDescriptor(Encoding.readDescriptorExtension(buffer, node.descriptor())))
                 .toList();
     }
 

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.rondo.protocol.codec.Wire;
+import io.rondo.protocol.ring.FeatureLevel;
 import java.nio.charset.StandardCharsets;
 import java.util.UUID;
 import java.util.function.Consumer;
@@ -88,5 +89,26 @@ public final class Encoding {
                 buffer.readUnsignedShort(),
                 readString(buffer),
                 NodeDescriptor.LEGACY_RELEASE);
+    }
+
+    /** Appends the fields that release 0.7.0 has added to a descriptor, unless {@code descriptor} is of an earlier release. */
+    public static void writeDescriptorExtension(ByteBuf buffer, NodeDescriptor descriptor) {
+        if (descriptor.release() >= FeatureLevel.RELEASE_0_7) {
+            Wire.writeNullable(buffer, descriptor.clientHost(), Encoding::writeString);
+            writeString(buffer, descriptor.datacenter());
+        }
+    }
+
+    public static NodeDescriptor readDescriptorExtension(ByteBuf buffer, NodeDescriptor base) {
+        return base.release() < FeatureLevel.RELEASE_0_7
+                ? base
+                : new NodeDescriptor(
+                        base.address(),
+                        base.clientPort(),
+                        base.adminPort(),
+                        base.zone(),
+                        base.release(),
+                        Wire.readNullable(buffer, Encoding::readString),
+                        readString(buffer));
     }
 }
