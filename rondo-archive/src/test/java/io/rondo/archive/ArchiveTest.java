@@ -7,6 +7,7 @@ import io.rondo.archive.catalog.ArchiveContents;
 import io.rondo.archive.catalog.Catalog;
 import io.rondo.archive.catalog.CatalogLoader;
 import io.rondo.archive.catalog.RangePlan;
+import io.rondo.archive.catalog.RestoreHolds;
 import io.rondo.archive.catalog.Retention;
 import io.rondo.archive.catalog.Window;
 import io.rondo.archive.format.Archive;
@@ -176,6 +177,40 @@ class ArchiveTest {
     }
 
     @Test
+    void retentionKeepsHeldPointUntilItsHoldIsRemoved() throws Exception {
+        RestoreHolds holds = writeTwoBases();
+        assertThat(holds.addHold(CLUSTER_ID, 14 * SECOND, loadCatalog())).isTrue();
+        holds.deleteExpiredObjects(loadCatalog(), SECOND);
+        assertRestorable(14, 14);
+
+        holds.removeHolds(CLUSTER_ID, 14 * SECOND);
+        holds.deleteExpiredObjects(loadCatalog(), SECOND);
+        assertThat(loadCatalog().getWindows()).containsExactly(createWindow(22, 30));
+    }
+
+    @Test
+    void holdIsRefusedIfDeletionHasBegunSinceItsListing() throws Exception {
+        RestoreHolds holds = writeTwoBases();
+        Catalog staleCatalog = loadCatalog();
+        holds.deleteExpiredObjects(staleCatalog, SECOND);
+
+        assertThat(holds.addHold(CLUSTER_ID, 21 * SECOND, staleCatalog)).isFalse();
+        assertThat(holds.addHold(CLUSTER_ID, 22 * SECOND, staleCatalog)).isTrue();
+    }
+
+    @Test
+    void holdOfAbandonedRestoreExpires() throws Exception {
+        RestoreHolds holds = writeTwoBases();
+        assertThat(holds.addHold(CLUSTER_ID, 14 * SECOND, loadCatalog())).isTrue();
+        int second = 30 + (int) (RestoreHolds.LIFETIME_MICROS / SECOND);
+        writeBases(second, second + 1);
+        writeSegment(1, second, second + 5);
+        holds.deleteExpiredObjects(loadCatalog(), SECOND);
+
+        assertThat(loadCatalog().getWindows()).containsExactly(createWindow(second + 1, second + 5));
+    }
+
+    @Test
     void dateAfterAnUncountedOutageMapsToClusterTime() throws Exception {
         writeBases(10, 12);
         writeSegment(1, 10, 20);
@@ -204,6 +239,14 @@ class ArchiveTest {
         Archive.openForCluster(location, keyFile, CLUSTER_ID, RANGES).createIfAbsent();
         assertThatThrownBy(() -> Archive.openExisting(location, "")).hasMessageContaining("is encrypted;");
         assertThatThrownBy(() -> Archive.openExisting(location, otherKeyFile)).hasMessageContaining("another key");
+    }
+
+    private RestoreHolds writeTwoBases() throws IOException {
+        for (int second : List.of(10, 20)) {
+            writeBases(second, second + 2);
+            writeSegment(1, second, second + 10);
+        }
+        return new RestoreHolds(archive);
     }
 
     private void assertRestorable(int firstSecond, int lastSecond) throws Exception {

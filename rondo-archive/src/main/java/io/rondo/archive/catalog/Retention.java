@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -65,17 +66,30 @@ public final class Retention {
         return List.copyOf(expiredKeys);
     }
 
+    /** The point from which {@link #findExpiredObjects} leaves every restorable point restorable. {@code catalog} must have one. */
+    static long findFirstRetainedPoint(Catalog catalog, long retentionMicros) {
+        long horizonMicros = catalog.getWindows().getLast().lastMicros() - retentionMicros;
+        return catalog.rangeLogs.stream()
+                .flatMap(log -> findAnchor(log, horizonMicros).stream())
+                .mapToLong(Window::firstMicros)
+                .max()
+                .orElse(0);
+    }
+
+    private static Optional<Window> findAnchor(RangeLog log, long horizonMicros) {
+        return log.getBases().reversed().stream()
+                .flatMap(base -> log.findWindow(base).stream())
+                .filter(window -> window.firstMicros() <= horizonMicros)
+                .findFirst();
+    }
+
     /**
      * Expires the base copies before the newest usable one that starts by {@code horizonMicros}, unless they reach further.
      *
      * @return the start of the log that the remaining ones need
      */
     private static long expireBases(RangeLog log, long horizonMicros, Set<String> expiredKeys) {
-        Window anchor = log.getBases().reversed().stream()
-                .flatMap(base -> log.findWindow(base).stream())
-                .filter(window -> window.firstMicros() <= horizonMicros)
-                .findFirst()
-                .orElse(null);
+        Window anchor = findAnchor(log, horizonMicros).orElse(null);
         if (anchor == null) {
             return 0;
         }

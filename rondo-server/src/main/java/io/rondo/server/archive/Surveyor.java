@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.rondo.archive.catalog.ArchiveContents;
 import io.rondo.archive.catalog.Catalog;
 import io.rondo.archive.catalog.CatalogLoader;
+import io.rondo.archive.catalog.RestoreHolds;
 import io.rondo.archive.catalog.Retention;
 import io.rondo.protocol.ring.ArchiveConfig;
 import java.io.IOException;
@@ -82,9 +83,8 @@ final class Surveyor {
         long minBaseMicros =
                 Math.max(config.startMicros(), nowMicros - config.options().baseIntervalMicros());
         new BaseRequests(nowMicros, catalog.findRangesNeedingBase(minBaseMicros, nowMicros)).write(context.archive());
-        context.archive()
-                .deleteObjects(
-                        Retention.findExpiredObjects(catalog, config.options().retentionMicros()));
+        new RestoreHolds(context.archive())
+                .deleteExpiredObjects(catalog, config.options().retentionMicros());
         if (System.nanoTime() - nextInputDeletionNanos >= 0) {
             Set<String> keys = Retention.findMergedSegments(catalog);
             context.archive()

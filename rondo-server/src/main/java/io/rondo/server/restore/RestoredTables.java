@@ -2,6 +2,7 @@ package io.rondo.server.restore;
 
 import static java.util.Objects.requireNonNull;
 
+import io.rondo.cql.schema.Constraint;
 import io.rondo.cql.schema.Keyspace;
 import io.rondo.cql.schema.Schema;
 import io.rondo.cql.schema.SchemaCodec;
@@ -27,7 +28,7 @@ public final class RestoredTables {
     }
 
     /**
-     * Adds the table without its constraints, and its keyspace and types where they are missing. It changes nothing if the same request has added it.
+     * Adds the table with its validated constraints, and its keyspace and types where they are missing. It changes nothing if the same request has added it.
      *
      * @throws IllegalArgumentException if {@code live} cannot take the table
      */
@@ -54,7 +55,8 @@ public final class RestoredTables {
                 source.columns(),
                 source.nextColumnId(),
                 source.defaultTtlSeconds(),
-                comment));
+                comment,
+                source.constraints().stream().filter(Constraint::isValidated).toList()));
         Map<String, UserType> types = new HashMap<>(keyspace.types());
         table.columns().forEach(column -> addUserTypes(column.type(), types));
         return live.withKeyspace(new Keyspace(keyspace.name(), types, keyspace.tables()).withTable(table));
