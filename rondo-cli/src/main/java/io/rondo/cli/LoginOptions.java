@@ -3,13 +3,9 @@ package io.rondo.cli;
 import com.datastax.oss.driver.api.core.CqlSessionBuilder;
 import com.datastax.oss.driver.api.core.ssl.ProgrammaticSslEngineFactory;
 import com.datastax.oss.driver.api.core.ssl.SslEngineFactory;
-import io.netty.handler.ssl.JdkSslContext;
-import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.handler.ssl.SslProvider;
+import io.rondo.server.security.TlsContexts;
 import java.io.Console;
 import java.io.IOException;
-import java.io.InputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -54,15 +50,8 @@ public final class LoginOptions {
     }
 
     private static SslEngineFactory createSslEngineFactory(Path authorityFile) throws IOException {
-        try (InputStream input = Files.newInputStream(authorityFile)) {
-            var context = (JdkSslContext) SslContextBuilder.forClient()
-                    .sslProvider(SslProvider.JDK)
-                    .trustManager(input)
-                    .build();
-            return new ProgrammaticSslEngineFactory(context.context(), null, true, false);
-        } catch (IllegalArgumentException e) {
-            throw new CommandException(authorityFile + " holds no PEM certificate", e);
-        }
+        // The context verifies the host name itself.
+        return new ProgrammaticSslEngineFactory(TlsContexts.loadAnonymousContext(authorityFile), null, false, false);
     }
 
     private static String readPassword() {

@@ -12,21 +12,26 @@ import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.rondo.cli.api.AdminClient;
 import io.rondo.server.config.Addresses;
+import io.rondo.server.security.CertificateSummary;
 import io.rondo.server.security.TlsContexts;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.Proxy;
 import java.net.Socket;
+import java.net.SocketException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.security.cert.X509Certificate;
 import java.util.ArrayList;
 import java.util.List;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLSocket;
+import org.apache.commons.io.FileUtils;
 import org.apache.commons.io.IOUtils;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -172,6 +177,115 @@ class SecurityIT {
         } finally {
             IOUtils.close(sockets.toArray(Socket[]::new));
         }
+    }
+
+    @Test
+    void renewedCertificateIsLoadedAndTheRevokedOneIsRefusedOnAllPorts() throws Exception {
+        Path nodeDirectory = adminDirectory.resolveSibling(cluster.getHost(2));
+        Path oldDirectory = directory.resolve("old");
+        FileUtils.copyDirectory(nodeDirectory.toFile(), oldDirectory.toFile());
+        String revocation = "revoke --certificate " + oldDirectory.resolve("tls.crt");
+        assertThat(runAdmin(revocation).output()).contains("is in use by node");
+
+        TestCluster.runSuccessfully(
+                "admin",
+                "certificates",
+                "--renew",
+                "--days",
+                "3",
+                "--hosts",
+                cluster.getHost(2),
+                "--output-directory",
+                directory.resolve("cluster/tls").toString());
+        CertificateSummary renewed = CertificateSummary.read(nodeDirectory.resolve("tls.crt"));
+        awaitLogLine(2, "the certificate " + renewed.serialNumber() + " is valid until");
+        assertThat(runAdmin("status").output()).containsOnlyOnce("has a certificate that expires at");
+
+        SSLContext oldContext = TlsContexts.loadClientContext(oldDirectory);
+        List<Integer> ports = List.of(Addresses.CLIENT_PORT, Addresses.ADMIN_PORT, Addresses.PEER_PORT);
+        List<SSLSocket> openSockets = new ArrayList<>();
+        for (int port : ports) {
+            SSLSocket socket = connect(oldContext, 2, port);
+            openSockets.add(socket);
+            assertThat(((X509Certificate) socket.getSession().getPeerCertificates()[0]).getSerialNumber())
+                    .isEqualTo(CertificateSummary.parseSerialNumber(renewed.serialNumber()));
+        }
+        AdminClient resumingClient = new AdminClient(oldDirectory);
+        resumingClient.getClusterStatus(cluster.getAdminAddress(2));
+
+        assertThat(runAdmin(revocation).output()).contains("is revoked");
+
+        for (SSLSocket socket : openSockets) {
+            try (socket) {
+                assertThat(socket.getInputStream().read()).isEqualTo(-1);
+            }
+        }
+        assertThatThrownBy(() -> resumingClient.getClusterStatus(cluster.getAdminAddress(2)))
+                .isInstanceOf(IOException.class);
+        for (int port : ports) {
+            try (SSLSocket socket = connect(TlsContexts.loadClientContext(oldDirectory), 1, port)) {
+                assertThatThrownBy(() -> socket.getInputStream().read())
+                        .isInstanceOfAny(SSLException.class, SocketException.class);
+            }
+        }
+        for (String portName : List.of("CQL", "HTTP", "peer")) {
+            awaitLogLine(1, portName + " port\\) failed: .* is revoked");
+        }
+        assertThat(runAdmin("revoke").output())
+                .contains(
+                        CertificateSummary.read(oldDirectory.resolve("tls.crt")).serialNumber());
+        assertThat(readMetrics(createAnonymousContext())).contains("rondo_certificate_expiry_timestamp_seconds ");
+    }
+
+    @Test
+    void keyOfAnotherCertificateIsNotLoaded() throws Exception {
+        Path keyFile = adminDirectory.resolveSibling(cluster.getHost(1)).resolve("tls.key");
+        String key = Files.readString(keyFile);
+        try {
+            Files.writeString(keyFile, Files.readString(adminDirectory.resolve("tls.key")));
+
+            awaitLogLine(1, "Keeping the previous certificate.*tls.key is not the key of tls.crt");
+            assertThat(getAnonymously("/metrics")).isEqualTo(200);
+        } finally {
+            Files.writeString(keyFile, key);
+        }
+    }
+
+    @Test
+    void connectionLimitChangesWithoutRestartAndReportsRefusals() throws Exception {
+        assertThat(runAdmin("settings --set max_client_connections=0").output()).contains("expected an integer from 1");
+        assertThat(runAdmin("settings --set zone=z9").output()).contains("'zone' is not among");
+        try (SSLSocket admitted = connect(createAnonymousContext(), 1, Addresses.CLIENT_PORT)) {
+            admitted.startHandshake();
+            assertThat(runAdmin("settings --set max_client_connections=1").output())
+                    .containsPattern("max_client_connections +1 +cluster");
+            try (SSLSocket refused = connect(createAnonymousContext(), 1, Addresses.CLIENT_PORT)) {
+                assertThatThrownBy(refused::startHandshake).isInstanceOf(IOException.class);
+            }
+            awaitLogLine(1, "Refusing the CQL connection .* max_client_connections is 1;");
+            assertThat(readMetrics(createAnonymousContext())).contains("rondo_refused_client_connections_total 1");
+        } finally {
+            assertThat(runAdmin("settings --reset max_client_connections").output())
+                    .containsPattern("max_client_connections +16384 +node");
+        }
+    }
+
+    private static TestCluster.CommandResult runAdmin(String arguments) {
+        return TestCluster.runRondo("admin %s --host %s --tls-directory %s"
+                .formatted(arguments, cluster.getHost(1), adminDirectory)
+                .split(" ", -1));
+    }
+
+    private static void awaitLogLine(int nodeNumber, String pattern) {
+        await().atMost(TestCluster.TIMEOUT)
+                .untilAsserted(() -> assertThat(cluster.readLog(nodeNumber)).containsPattern(pattern));
+    }
+
+    /** The read timeout is below the 30 s after which the CQL port closes a connection without a login. */
+    private static SSLSocket connect(SSLContext context, int nodeNumber, int port) throws IOException {
+        SSLSocket socket = (SSLSocket) context.getSocketFactory().createSocket(cluster.getHost(nodeNumber), port);
+        socket.setSoTimeout(20_000);
+        return socket;
     }
 
     private static int readPeerPort(SSLContext context) throws IOException {

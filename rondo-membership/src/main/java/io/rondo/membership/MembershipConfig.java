@@ -7,7 +7,7 @@ import java.util.List;
 /**
  * The configuration of a node's membership.
  *
- * @param seeds the addresses that a node with an empty data directory asks to join. Another thread may add to a thread-safe list.
+ * @param seeds the addresses that a node with an empty data directory asks to join. Another thread may change a thread-safe list.
  * @param replacedNodeId the dead node whose ranges this node takes over when it joins, or 0. A node at the same address
  *     is replaced without this.
  * @param maxLearnersPerNode the number of ranges that one node copies at a time

@@ -7,12 +7,16 @@ import io.rondo.membership.fake.Answer;
 import io.rondo.membership.fake.FakeCluster;
 import io.rondo.membership.fake.FakeNode;
 import io.rondo.membership.register.RegisterName;
+import io.rondo.membership.state.AdminResult;
 import io.rondo.membership.state.ClusterState;
 import io.rondo.membership.state.ClusterStateCodec;
+import io.rondo.membership.state.NodeDescriptor;
 import io.rondo.protocol.api.Register;
 import io.rondo.protocol.ring.FeatureLevel;
+import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 class UpgradeTest {
@@ -100,6 +104,39 @@ class UpgradeTest {
         assertThat(mixed.getNewestState().getFeatureLevel().supportsRelease07()).isFalse();
         mixed.waitUntil(
                 20 * SECOND, () -> mixed.getNewestState().getFeatureLevel().supportsRelease07());
+    }
+
+    @Test
+    void clientHostAndPolicyAreStoredOnlyAfterTheUpgrade() {
+        FakeCluster mixed = new FakeCluster(1);
+        mixed.addNodes(1, 1);
+        FakeNode translated = mixed.addStoppedNode("z2");
+        translated.descriptor = new NodeDescriptor(
+                translated.descriptor.address(), 9042, 9180, "z2", FeatureLevel.RELEASE_0_7, "192.0.2.9", "dc1");
+        translated.start();
+        FakeNode last = mixed.addStoppedNode("z3");
+        last.descriptor = last.descriptor.withRelease(FeatureLevel.RELEASE_0_6);
+        last.start();
+        mixed.initializeAndWait(FakeCluster.PARAMETERS);
+        Supplier<AdminResult> revocation = () -> mixed.request(
+                translated,
+                (membership, callback) ->
+                        membership.updatePolicy(policy -> policy.withRevocation(BigInteger.TEN, true), "", callback));
+
+        assertThat(revocation.get().message()).contains("needs release 0.7.0");
+        mixed.events.runFor(20 * SECOND);
+        assertThat(mixed.getNewestState().getEpoch()).isEqualTo(1);
+
+        last.descriptor = last.descriptor.withRelease(FeatureLevel.RELEASE_0_7);
+        last.start();
+        mixed.events.runFor(20 * SECOND);
+        last.kill();
+        assertThat(revocation.get().isAccepted()).isTrue();
+        last.start();
+        mixed.events.runFor(5 * SECOND);
+        assertThat(last.membership.getState().getNode(translated.nodeId).descriptor())
+                .isEqualTo(translated.descriptor);
+        assertThat(last.membership.getState().policy().revokedSerialNumbers()).containsExactly(BigInteger.TEN);
     }
 
     @Test

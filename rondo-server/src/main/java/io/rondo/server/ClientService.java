@@ -2,7 +2,6 @@ package io.rondo.server;
 
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
-import io.netty.handler.ssl.SslContext;
 import io.rondo.cql.TaskScheduler;
 import io.rondo.cql.auth.AccessControl;
 import io.rondo.cql.command.BoundedDatabase;
@@ -26,9 +25,11 @@ import io.rondo.protocol.api.WriteOrigin.ResponseStatus;
 import io.rondo.protocol.host.StorageUsage;
 import io.rondo.server.client.ClientInitializer;
 import io.rondo.server.client.ClientLimits;
+import io.rondo.server.config.CurrentSettings;
 import io.rondo.server.loop.LoopRuntime;
+import io.rondo.server.loop.PeriodicTask;
 import io.rondo.server.loop.Sockets;
-import io.rondo.server.security.BoundedSslHandler;
+import io.rondo.server.security.NodeTls;
 import io.rondo.server.security.UnauthenticatedConnections;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -58,7 +59,7 @@ final class ClientService {
     private final LoopGroup loops;
     private final Membership membership;
     private final boolean hasTakenAddress;
-    private final @Nullable SslContext sslContext;
+    private final @Nullable NodeTls tls;
     private final RequestProcessor processor;
     private final ClientInitializer initializer;
     private final Sweeper sweeper;
@@ -68,7 +69,7 @@ final class ClientService {
     private @Nullable Channel listener;
     private CompletableFuture<?> upgradeRecord = CompletableFuture.completedFuture(true);
 
-    /** Clients must log in if and only if {@code sslContext} is present, so no password travels in plain text. */
+    /** Clients must log in if and only if {@code tls} is present, so no password travels in plain text. */
     ClientService(
             LoopGroup loops,
             DeadlineDatabase database,
@@ -76,15 +77,15 @@ final class ClientService {
             Membership membership,
             DriverView view,
             ClientLimits limits,
-            @Nullable SslContext sslContext) {
+            @Nullable NodeTls tls) {
         this.loops = loops;
         this.storageUsage = storageUsage;
         this.membership = membership;
         this.hasTakenAddress = membership.hasTakenAddress();
-        this.sslContext = sslContext;
+        this.tls = tls;
         Executor executor = createExecutor("cql-", loops.getEngineLoops().size());
         LowPriorityService lowPriority = loops.getLowPriorityService();
-        AccessControl accessControl = sslContext == null
+        AccessControl accessControl = tls == null
                 ? null
                 : new AccessControl(membership.getRegister(RegisterName.ROLES), executor, lowPriority::executeHash);
 
@@ -112,29 +113,29 @@ final class ClientService {
     }
 
     /** Blocks until the schema is current and the port is bound. */
-    void start(InetSocketAddress address, long sweepIntervalMicros) throws IOException {
+    void start(InetSocketAddress address, CurrentSettings currentSettings) throws IOException {
         // Without a majority of the metadata range, the node serves with its cached schema and roles.
         processor
                 .refreshMetadata()
                 .handle((_, _) -> true)
                 .completeOnTimeout(false, REFRESH_TIMEOUT_SECONDS, TimeUnit.SECONDS)
                 .join();
+        PeriodicTask sweep = new PeriodicTask(loops.getControlLoop(), this::runSweepStep);
+        currentSettings.addListener(settings -> {
+            sweep.setInterval(settings.sweepIntervalMicros());
+            initializer.getConnectionLimit().setMaxCount(settings.maxClientConnections());
+        });
         listener = Sockets.listen(loops.getControlLoop(), loops.getEngineLoops(), address, new ChannelInitializer<>() {
             @Override
             protected void initChannel(Channel channel) {
-                if (sslContext != null) {
-                    channel.pipeline()
-                            .addLast(
-                                    new BoundedSslHandler(sslContext.newEngine(channel.alloc()), handshakeExecutor),
-                                    unauthenticatedConnections);
+                if (tls != null) {
+                    tls.secureCqlChannel(channel, handshakeExecutor);
+                    channel.pipeline().addLast(unauthenticatedConnections);
                 }
                 channel.pipeline().addLast(initializer);
             }
         });
-        var _ = loops.getControlLoop()
-                .getIo()
-                .scheduleWithFixedDelay(
-                        this::runSweepStep, sweepIntervalMicros, sweepIntervalMicros, TimeUnit.MICROSECONDS);
+
         var _ = loops.getControlLoop()
                 .getIo()
                 .scheduleWithFixedDelay(processor::resumeValidations, 1, 1, TimeUnit.SECONDS);

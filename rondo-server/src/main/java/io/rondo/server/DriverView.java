@@ -6,6 +6,7 @@ import io.rondo.cql.system.ClusterView;
 import io.rondo.membership.Membership;
 import io.rondo.membership.register.RegisterName;
 import io.rondo.membership.ring.RingTokens;
+import io.rondo.membership.state.Address;
 import io.rondo.membership.state.ClusterState;
 import io.rondo.membership.state.Node;
 import io.rondo.membership.state.NodeState;
@@ -36,7 +37,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The cluster as drivers see it, and the events that tell them of changes. */
 final class DriverView implements ClusterView {
-    private static final String DATACENTER = "dc1";
 
     /** Gossip finds a node up before it serves clients, and release 0.4.0 does not renew its status once it does. */
     private static final List<Long> UP_EVENT_DELAYS_SECONDS = List.of(1L, 4L, 10L);
@@ -294,15 +294,14 @@ final class DriverView implements ClusterView {
                 new InetSocketAddress(
                         InetAddress.ofLiteral(node.getAddress().host()),
                         node.getAddress().port()),
-                DATACENTER,
+                node.descriptor().datacenter(),
                 node.getZone(),
                 snapshot.tokens().getOrDefault(node.id(), List.of()),
                 schemaVersion);
     }
 
     private static InetSocketAddress getClientAddress(io.rondo.membership.state.Node node) {
-        return new InetSocketAddress(
-                InetAddress.ofLiteral(node.getAddress().host()),
-                node.descriptor().clientPort());
+        Address address = node.descriptor().getClientAddress();
+        return new InetSocketAddress(InetAddress.ofLiteral(address.host()), address.port());
     }
 }

@@ -18,6 +18,7 @@ import io.rondo.membership.rollback.Observations;
 import io.rondo.membership.rollback.ObservingJournal;
 import io.rondo.membership.rollback.Progress;
 import io.rondo.membership.state.AdminResult;
+import io.rondo.membership.state.ClusterPolicy;
 import io.rondo.membership.state.ClusterState;
 import io.rondo.membership.state.Node;
 import io.rondo.membership.state.NodeDescriptor;
@@ -42,6 +43,8 @@ import io.rondo.server.backup.BackupService;
 import io.rondo.server.backup.RestoreService;
 import io.rondo.server.client.ClientLimits;
 import io.rondo.server.config.ConfigException;
+import io.rondo.server.config.CurrentSettings;
+import io.rondo.server.config.LiveSettings;
 import io.rondo.server.config.NodeConfig;
 import io.rondo.server.disk.DataDirectory;
 import io.rondo.server.disk.DiskMarker;
@@ -66,10 +69,11 @@ import io.rondo.server.peer.SchemaFence;
 import io.rondo.server.restore.ArchiveRestoreService;
 import io.rondo.server.routing.EngineGroup;
 import io.rondo.server.routing.RoutingDatabase;
-import io.rondo.server.security.TlsContexts;
+import io.rondo.server.security.NodeTls;
 import io.rondo.storage.Storage;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.math.BigInteger;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -111,7 +115,8 @@ final class RunningNode implements MembershipListener, AdministeredNode {
     private final CompletableFuture<Boolean> termination;
     private int ownNodeId;
     private volatile boolean isLeaving;
-    private final @Nullable TlsContexts tls;
+    private final @Nullable NodeTls tls;
+    private final CurrentSettings currentSettings;
     private final FaultInjector faults;
     private final Observations observations;
     private final List<LoopMetrics> loopMetrics;
@@ -151,19 +156,21 @@ final class RunningNode implements MembershipListener, AdministeredNode {
         controlLoop = loops.getControlLoop();
         tls = config.tlsDirectory() == null
                 ? null
-                : TlsContexts.load(config.tlsDirectory(), this::getCertificateInstant);
+                : new NodeTls(config.tlsDirectory(), this::getCertificateInstant, this::getRevokedSerialNumbers);
+        currentSettings = new CurrentSettings(config.liveSettings());
         faults = new FaultInjector(
                 config.faultFile(), config.getDescriptor().address().host());
         storage.getDiskDelay().setSource(faults::getDiskDelayMicros);
         observations = loadObservations();
-        loopMetrics = Stream.generate(() -> new LoopMetrics(config.slowRequestMicros()))
+        loopMetrics = Stream.generate(
+                        () -> new LoopMetrics(config.liveSettings().slowRequestMicros()))
                 .limit(identity.loopCount())
                 .toList();
         database = new RoutingDatabase(
                 LoopRuntime.SYSTEM,
                 loopMetrics,
                 config.engineSettings().apply(identity.loopCount()).requestTimeoutMicros());
-        connector = new Connector(tls == null ? null : tls.peerClient(), faults);
+        connector = new Connector(tls, faults);
         ControlTransport controlTransport = new ControlTransport(controlLoop, connector, this::receiveControlMessage);
         membership = loadMembership(
                 new MembershipHost(
@@ -171,7 +178,8 @@ final class RunningNode implements MembershipListener, AdministeredNode {
                         task -> Thread.ofPlatform().name("planner").daemon().start(task),
                         faults,
                         new SecureRandom(),
-                        controlTransport,
+                        controlTransport.withLocalDelivery(
+                                config.getDescriptor().address()),
                         directory,
                         database,
                         this::collectRangeStatuses,
@@ -187,7 +195,7 @@ final class RunningNode implements MembershipListener, AdministeredNode {
                 membership::isOwnAddress,
                 observations,
                 termination::completeExceptionally);
-        acceptor = new Acceptor(tls == null ? null : tls.peerServer(), handshaker, controlTransport);
+        acceptor = new Acceptor(tls, handshaker, controlTransport);
     }
 
     /** Returns when the node serves clients or is to terminate. Throws the cause of a failure. */
@@ -201,9 +209,12 @@ final class RunningNode implements MembershipListener, AdministeredNode {
                 event -> clients == null ? 0 : clients.getResendEventCount(event));
         AdminApi api = new AdminApi(membership, controlLoop, this, metrics, faults);
         loops.start(storage);
+        if (tls != null) {
+            tls.startPolling(termination);
+        }
         listenOnControlLoop(descriptor.address().port(), acceptor);
         controlLoop.execute(() -> controlLoop.addPoller(membership::poll));
-        listenOnControlLoop(descriptor.adminPort(), new HttpInitializer(api, tls == null ? null : tls.adminServer()));
+        listenOnControlLoop(descriptor.adminPort(), new HttpInitializer(api, tls));
         // The fault file may have changed while no port was open to announce that.
         faults.reload();
         LOGGER.info(
@@ -261,6 +272,7 @@ final class RunningNode implements MembershipListener, AdministeredNode {
             throw new UncheckedIOException(e);
         }
         updatePeers(state);
+        applyPolicy(state.policy());
         handshaker.setMember(localMember);
         driverView = new DriverView(membership, controlLoop, schemaFence, state, nodeId, incarnation);
         diskGuard =
@@ -279,6 +291,7 @@ final class RunningNode implements MembershipListener, AdministeredNode {
     public void onStateChange(ClusterState state) {
         LOGGER.debug("Installing epoch {}", state.getEpoch());
         updatePeers(state);
+        applyPolicy(state.policy());
         requireNonNull(driverView).setState(state);
         isLeaving =
                 state.nodes().stream().noneMatch(node -> node.id() == ownNodeId && node.state() != NodeState.LEAVING);
@@ -324,6 +337,18 @@ final class RunningNode implements MembershipListener, AdministeredNode {
     @Override
     public void onWarning(String message) {
         LOGGER.warn(message);
+    }
+
+    private void applyPolicy(ClusterPolicy policy) {
+        currentSettings.setOverrides(policy.settings());
+        if (tls != null) {
+            tls.closeRevokedConnections();
+        }
+    }
+
+    private Set<BigInteger> getRevokedSerialNumbers() {
+        ClusterState state = membership.getState();
+        return state == null ? Set.of() : state.policy().revokedSerialNumbers();
     }
 
     private void updatePeers(ClusterState state) {
@@ -381,7 +406,9 @@ final class RunningNode implements MembershipListener, AdministeredNode {
                 config.engineSettings().apply(identity.loopCount()));
         EngineGroup group = new EngineGroup(environment, localMember, requireNonNull(peerDirectory.findState()));
         engines = group;
-        var _ = group.start(config.scrubIntervalMicros()).thenRun(() -> {
+        var _ = group.start().thenRun(() -> {
+            currentSettings.addListener(
+                    settings -> group.setRates(settings.streamingBytesPerSecond(), settings.scrubIntervalMicros()));
             acceptor.setEngineTransports(group.getTransports());
             database.setEngines(group);
             startedEngines.complete(group);
@@ -457,7 +484,7 @@ final class RunningNode implements MembershipListener, AdministeredNode {
                         Duration.ofNanos(
                                 1000 * config.engineSettings().apply(loopCount).requestTimeoutMicros()),
                         config.announcementWindow()),
-                tls == null ? null : tls.cqlServer());
+                tls);
         clients = service;
         InetSocketAddress address =
                 config.getSocketAddress(config.getDescriptor().clientPort());
@@ -466,7 +493,7 @@ final class RunningNode implements MembershipListener, AdministeredNode {
         var _ = termination.whenComplete((_, _) -> monitor.stop());
         requireNonNull(driverView).setHealthMonitor(monitor);
         monitor.start(termination::completeExceptionally);
-        service.start(address, config.sweepIntervalMicros());
+        service.start(address, currentSettings);
         phase = Phase.SERVING;
         LOGGER.info("Serving CQL on {}:{}", address.getHostString(), address.getPort());
     }
@@ -557,6 +584,11 @@ final class RunningNode implements MembershipListener, AdministeredNode {
     }
 
     @Override
+    public LiveSettings getConfiguredSettings() {
+        return config.liveSettings();
+    }
+
+    @Override
     public NodeStatus getStatus() {
         String impairment = driverView == null ? null : driverView.findImpairment();
         List<EngineStatus> statuses = queryEngineStatuses(impairment != null);
@@ -595,7 +627,12 @@ final class RunningNode implements MembershipListener, AdministeredNode {
                         .min()
                         .orElse(0),
                 membership.getClock().getOffsetMicros(),
-                impairment);
+                impairment,
+                currentSettings.getSettings().maxClientConnections(),
+                clients == null
+                        ? 0
+                        : clients.getInitializer().getConnectionLimit().getRefusedCount(),
+                tls == null ? null : tls.getCertificate());
     }
 
     /** The fault of an impaired node may block one of its loops. */

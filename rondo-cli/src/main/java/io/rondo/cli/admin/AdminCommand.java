@@ -37,7 +37,13 @@ import picocli.CommandLine.Spec;
 @Command(
         name = "admin",
         description = "Operates any cluster through any of its nodes.",
-        subcommands = {ArchiveCommand.class, CertificatesCommand.class, RestoreCommand.class})
+        subcommands = {
+            ArchiveCommand.class,
+            CertificatesCommand.class,
+            RestoreCommand.class,
+            RevokeCommand.class,
+            SettingsCommand.class
+        })
 public final class AdminCommand {
     private static final Duration LISTEN_TIMEOUT = Duration.ofSeconds(30);
 
@@ -54,6 +60,11 @@ public final class AdminCommand {
 
         AdminClient createClient() throws IOException {
             return options.createClient();
+        }
+
+        @Nullable
+        Path findTlsDirectory() {
+            return options.findTlsDirectory();
         }
 
         boolean isJson() {

@@ -24,6 +24,11 @@ final class AdminOptions {
         return new AdminClient(tlsDirectory);
     }
 
+    @Nullable
+    Path findTlsDirectory() {
+        return tlsDirectory;
+    }
+
     /** The HTTP address of {@code HOST} or {@code HOST:PORT}. */
     Address getAddress(String host) {
         return parseAddress(host, adminPort);

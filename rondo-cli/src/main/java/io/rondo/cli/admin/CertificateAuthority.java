@@ -52,6 +52,7 @@ final class CertificateAuthority {
     /** The earliest time that a wall clock can show, so that a node with any slow clock accepts the certificates. */
     private static final Instant VALIDITY_START = Instant.EPOCH;
 
+    private static final int MAX_COMMON_NAME_LENGTH = 64;
     private static final int SERIAL_NUMBER_BITS = 127;
     private static final SecureRandom RANDOM = new SecureRandom();
 
@@ -146,7 +147,9 @@ final class CertificateAuthority {
     }
 
     private static X500Name createName(String commonName) {
-        return new X500NameBuilder().addRDN(BCStyle.CN, commonName).build();
+        return new X500NameBuilder()
+                .addRDN(BCStyle.CN, commonName.substring(0, Math.min(commonName.length(), MAX_COMMON_NAME_LENGTH)))
+                .build();
     }
 
     private static GeneralName toGeneralName(String name) {
@@ -166,6 +169,7 @@ final class CertificateAuthority {
 
     private static void writePem(Path file, Object object) throws IOException {
         DurableFiles.createPrivateDirectory(requireNonNull(file.getParent()));
+        Files.deleteIfExists(file);
         Files.createFile(file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
         try (JcaPEMWriter writer = new JcaPEMWriter(Files.newBufferedWriter(file))) {
             writer.writeObject(object);

@@ -1,19 +1,25 @@
 package io.rondo.cli.admin;
 
+import io.netty.util.NetUtil;
 import io.rondo.cli.CommandException;
+import io.rondo.server.security.CertificateSummary;
 import io.rondo.server.security.TlsContexts;
 import io.rondo.storage.DurableFiles;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
+import java.util.function.Consumer;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -25,14 +31,22 @@ import picocli.CommandLine.Spec;
         name = "certificates",
         description = {
             "Creates a cluster's certificate authority, a TLS directory for each host, and one named 'admin' for operators.",
-            "Run it again on the same directory to add hosts. It overwrites nothing."
+            "Run it again on the same directory to add hosts. It overwrites nothing without --renew."
         })
 public final class CertificatesCommand implements Callable<Integer> {
     public static final String ADMIN_DIRECTORY = "admin";
 
+    private static final Pattern DNS_NAME = Pattern.compile("(?=.*[a-z])(\\*\\.)?[\\w-]+(\\.[\\w-]+)*");
+    private static final String AUTHORITY_DIRECTORY = "authority";
     private static final int DEFAULT_VALIDITY_DAYS = 5 * 365;
 
-    @Option(names = "--hosts", required = true, split = ",", paramLabel = "HOST", description = "The nodes' addresses.")
+    @Option(
+            names = "--hosts",
+            required = true,
+            split = ",",
+            paramLabel = "HOST",
+            description =
+                    "The nodes' IP addresses or DNS names, such as '*.rondo.example'. Join several of one node with '+'.")
     private List<String> hosts;
 
     @Option(names = "--output-directory", required = true, paramLabel = "DIRECTORY", description = "Keep it secret.")
@@ -40,6 +54,11 @@ public final class CertificatesCommand implements Callable<Integer> {
 
     @Option(names = "--days", description = "How long the new certificates are valid.")
     private int validityDays = DEFAULT_VALIDITY_DAYS;
+
+    @Option(
+            names = "--renew",
+            description = "Replace the keys and certificates of these hosts, which may include 'admin'.")
+    private boolean isRenewal;
 
     @Spec
     private CommandSpec spec;
@@ -49,32 +68,46 @@ public final class CertificatesCommand implements Callable<Integer> {
         if (validityDays < 1) {
             throw new CommandException("--days must be positive: " + validityDays);
         }
-        createMissing(outputDirectory, hosts, validityDays)
-                .forEach(path -> spec.commandLine().getOut().println("Created " + path));
+        issueCertificates(
+                outputDirectory,
+                hosts,
+                validityDays,
+                isRenewal,
+                spec.commandLine().getOut()::println);
         return CommandLine.ExitCode.OK;
     }
 
-    /** Creates what {@code outputDirectory} lacks for {@code hosts}, each in a directory named after its IP address. */
+    /** Creates what {@code outputDirectory} lacks for {@code hosts}, each in a directory named after the host. */
     public static void createMissing(Path outputDirectory, List<String> hosts) throws IOException {
-        createMissing(outputDirectory, hosts, DEFAULT_VALIDITY_DAYS);
+        issueCertificates(outputDirectory, hosts, DEFAULT_VALIDITY_DAYS, false, _ -> {});
     }
 
-    private static List<Path> createMissing(Path outputDirectory, List<String> hosts, int validityDays)
+    private static void issueCertificates(
+            Path outputDirectory, List<String> hosts, int validityDays, boolean isRenewal, Consumer<String> output)
             throws IOException {
-        Map<String, Set<String>> serverNames = new LinkedHashMap<>(Map.of(ADMIN_DIRECTORY, Set.of()));
+        Map<String, Set<String>> serverNames = new LinkedHashMap<>();
         for (String host : hosts) {
-            String address = AdminOptions.resolveHost(host);
-            serverNames.put(
-                    address, new TreeSet<>(host.contains(":") ? List.of(address) : List.of(address, host.strip())));
+            List<String> names = Stream.of(host.split("\\+", -1))
+                    .map(CertificatesCommand::parseName)
+                    .toList();
+            serverNames.put(names.getFirst().replace("*", "wildcard"), new TreeSet<>(names));
         }
-        List<Path> created = new ArrayList<>();
+        Set<String> renewedNames = isRenewal ? Set.copyOf(serverNames.keySet()) : Set.of();
+        serverNames.put(ADMIN_DIRECTORY, Set.of());
         try {
-            CertificateAuthority authority = CertificateAuthority.open(outputDirectory.resolve("authority"));
+            CertificateAuthority authority = CertificateAuthority.open(outputDirectory.resolve(AUTHORITY_DIRECTORY));
             for (Map.Entry<String, Set<String>> entry : serverNames.entrySet()) {
                 Path directory = outputDirectory.resolve(entry.getKey());
-                if (!DurableFiles.exists(directory)) {
+                Path certificateFile = directory.resolve(TlsContexts.CERTIFICATE_FILE);
+                boolean isRenewed = renewedNames.contains(entry.getKey());
+                if (isRenewed && DurableFiles.exists(certificateFile)) {
+                    output.accept("Replacing " + certificateFile
+                            + "; once it is out of use, run: rondo admin revoke --serial "
+                            + CertificateSummary.read(certificateFile).serialNumber());
+                }
+                if (isRenewed || !DurableFiles.exists(directory)) {
                     authority.issue(directory, entry.getKey(), entry.getValue(), Duration.ofDays(validityDays));
-                    created.add(directory);
+                    output.accept("Created " + directory);
                 } else if (!DurableFiles.exists(directory.resolve(TlsContexts.AUTHORITY_FILE))) {
                     throw new CommandException(directory + " is incomplete; delete it, and run the command again");
                 }
@@ -82,6 +115,16 @@ public final class CertificatesCommand implements Callable<Integer> {
         } catch (GeneralSecurityException e) {
             throw new CommandException("cannot create certificates: " + e.getMessage(), e);
         }
-        return created;
+    }
+
+    /** The IP address or the DNS name of {@code host}, without its port. A name need not resolve yet. */
+    private static String parseName(String host) {
+        String name = host.strip().toLowerCase(Locale.ROOT).replaceFirst("^(\\[.*]|[^:]*):\\d+$", "$1");
+        InetAddress address = NetUtil.createInetAddressFromIpAddressString(name);
+        if (name.equals(AUTHORITY_DIRECTORY)
+                || (address == null && !DNS_NAME.matcher(name).matches())) {
+            throw new CommandException("invalid host '" + host + "': expected an IP address or a DNS name");
+        }
+        return address == null ? name : address.getHostAddress();
     }
 }

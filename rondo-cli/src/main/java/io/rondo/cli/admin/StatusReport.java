@@ -8,6 +8,7 @@ import io.rondo.server.admin.ClusterStatus;
 import io.rondo.server.metrics.NodeStatus;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -45,6 +46,15 @@ public record StatusReport(ClusterStatus cluster, Map<Integer, NodeStatus> nodeS
             }
             if (status.replicaDifferenceCount() > 0) {
                 problems.add(name + "has found rows that differ between replicas; see its log");
+            }
+            if (status.certificate() != null) {
+                status.certificate()
+                        .findExpiryWarning(Instant.now())
+                        .ifPresent(warning -> problems.add(name + warning));
+            }
+            if (status.maxClientConnections() > 0 && status.clientConnectionCount() >= status.maxClientConnections()) {
+                problems.add(name + "refuses new clients, because max_client_connections is "
+                        + status.maxClientConnections());
             }
             if (status.hasDamagedRows()) {
                 problems.add(name + "has damaged rows that no replica has replaced yet; see its log");

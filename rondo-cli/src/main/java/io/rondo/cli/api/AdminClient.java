@@ -10,6 +10,7 @@ import io.rondo.server.admin.RecoverRangeRequest;
 import io.rondo.server.admin.RingStatus;
 import io.rondo.server.format.Json;
 import io.rondo.server.metrics.NodeStatus;
+import io.rondo.server.security.ServerNameVerifier;
 import io.rondo.server.security.TlsContexts;
 import java.io.IOException;
 import java.io.InputStream;
@@ -47,6 +48,8 @@ public final class AdminClient {
     private static final int MAX_BUFFERED_BODY_BYTES = 16 << 10;
 
     private static final int UPLOAD_SLICE_BYTES = 256 << 10;
+
+    private static final ServerNameVerifier NAME_VERIFIER = new ServerNameVerifier();
 
     static {
         // The JDK keeps only five idle connections to a node, and a backup would pay for TLS handshakes on the others.
@@ -237,6 +240,7 @@ public final class AdminClient {
         HttpURLConnection connection = (HttpURLConnection) uri.toURL().openConnection(Proxy.NO_PROXY);
         if (connection instanceof HttpsURLConnection secureConnection) {
             secureConnection.setSSLSocketFactory(socketFactory);
+            secureConnection.setHostnameVerifier(NAME_VERIFIER);
         }
         if (recipient.clusterId() != null) {
             connection.setRequestProperty(Recipient.CLUSTER_ID_HEADER, recipient.clusterId());

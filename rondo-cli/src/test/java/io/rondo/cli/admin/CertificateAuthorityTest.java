@@ -1,8 +1,10 @@
 package io.rondo.cli.admin;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.ssl.SslHandler;
 import io.rondo.server.security.TlsContexts;
@@ -49,12 +51,7 @@ class CertificateAuthorityTest {
                         .peerClient()
                         .newHandler(client.alloc(), host, 7000));
 
-        Throwable failure = catchThrowable(() -> {
-            while (!client.outboundMessages().isEmpty()) {
-                transferMessages(client, server);
-                transferMessages(server, client);
-            }
-        });
+        Throwable failure = runHandshake(client, server);
 
         assertThat(failure == null).as("failure: %s", failure).isEqualTo(isAccepted);
         assertThat(serverHandler.handshakeFuture().isSuccess()).isEqualTo(isAccepted);
@@ -73,6 +70,60 @@ class CertificateAuthorityTest {
                         Files.readString(file).strip(), Files.readString(node.resolve(TlsContexts.KEY_FILE))));
 
         assertThat(TlsContexts.loadClientContext(node)).isNotNull();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "localhost, 127.0.0.9, 127.0.0.1, true",
+        "localhost, 127.0.0.9, 127.0.0.2, false",
+        "127.0.0.8+localhost, 127.0.0.9, 127.0.0.8, true",
+        "*.rondo.invalid, *.rondo.invalid, 127.0.0.1, true",
+        "*.rondo.invalid, *.other.invalid, 127.0.0.1, false",
+        "*.rondo.invalid, 127.0.0.9, a.rondo.invalid, true",
+        "*.rondo.invalid, 127.0.0.9, a.b.rondo.invalid, false"
+    })
+    void serverIsVerifiedByName(
+            String serverNames, String clientName, String host, boolean isAccepted, @TempDir Path directory)
+            throws Exception {
+        CertificateAuthority authority = CertificateAuthority.open(directory.resolve("authority"));
+        authority.issue(
+                directory.resolve("server"), "server", Set.of(serverNames.split("\\+", -1)), Duration.ofDays(1));
+        authority.issue(directory.resolve("client"), "client", Set.of(clientName), Duration.ofDays(1));
+        EmbeddedChannel server = new EmbeddedChannel(TlsContexts.load(directory.resolve("server"), Instant::now)
+                .peerServer()
+                .newHandler(ByteBufAllocator.DEFAULT));
+        SslHandler clientHandler = TlsContexts.load(directory.resolve("client"), Instant::now)
+                .peerClient()
+                .newHandler(ByteBufAllocator.DEFAULT, host, 7000);
+
+        Throwable failure = runHandshake(new EmbeddedChannel(clientHandler), server);
+
+        assertThat(clientHandler.handshakeFuture().isSuccess())
+                .as("failure: %s", failure)
+                .isEqualTo(isAccepted);
+    }
+
+    @Test
+    void nameThatDoesNotResolveGetsACertificate(@TempDir Path directory) throws Exception {
+        CertificatesCommand.createMissing(
+                directory, List.of("A.rondo.invalid:7000", "*.rondo.invalid+rondo.invalid", "[::1]:7000"));
+
+        assertThat(directory.toFile().list())
+                .containsExactlyInAnyOrder(
+                        "authority", "admin", "a.rondo.invalid", "wildcard.rondo.invalid", "0:0:0:0:0:0:0:1");
+        for (String host : List.of("../a", "authority", "")) {
+            assertThatThrownBy(() -> CertificatesCommand.createMissing(directory, List.of(host)))
+                    .hasMessageContaining("invalid host");
+        }
+    }
+
+    private static Throwable runHandshake(EmbeddedChannel client, EmbeddedChannel server) {
+        return catchThrowable(() -> {
+            while (!client.outboundMessages().isEmpty()) {
+                transferMessages(client, server);
+                transferMessages(server, client);
+            }
+        });
     }
 
     @Test

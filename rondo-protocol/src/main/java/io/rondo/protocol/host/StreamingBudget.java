@@ -5,4 +5,9 @@ public record StreamingBudget(Throttle inbound, Throttle outbound) {
     public static StreamingBudget create(long bytesPerSecond) {
         return new StreamingBudget(new Throttle(bytesPerSecond), new Throttle(bytesPerSecond));
     }
+
+    public void setRate(long bytesPerSecond) {
+        inbound.setRate(bytesPerSecond);
+        outbound.setRate(bytesPerSecond);
+    }
 }

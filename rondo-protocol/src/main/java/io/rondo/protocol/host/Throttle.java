@@ -4,7 +4,7 @@ import io.rondo.protocol.message.CopyPriority;
 
 /** Spaces the chunks that all engines of a node copy in one direction. Thread-safe. */
 public final class Throttle {
-    private final long bytesPerSecond;
+    private long bytesPerSecond;
     /** When the rate allows the next chunk, counting only repairs. */
     private long repairDueMicros = Long.MIN_VALUE;
     /** The same, counting all chunks. */
@@ -12,6 +12,10 @@ public final class Throttle {
 
     Throttle(long bytesPerSecond) {
         this.bytesPerSecond = bytesPerSecond;
+    }
+
+    synchronized void setRate(long newBytesPerSecond) {
+        bytesPerSecond = newBytesPerSecond;
     }
 
     /** Counts a finished chunk of {@code byteCount} bytes, and returns the time from now until its copy may continue. */

@@ -12,6 +12,7 @@ import io.rondo.membership.clock.StepMode;
 import io.rondo.membership.state.Address;
 import io.rondo.membership.state.AdminResult;
 import io.rondo.membership.state.ClusterParameters;
+import io.rondo.membership.state.ClusterPolicy;
 import io.rondo.membership.state.ClusterState;
 import io.rondo.membership.state.LossReport;
 import io.rondo.membership.state.Node;
@@ -129,6 +130,12 @@ public final class AdminApi {
                         service -> service.exportDifferences(parseBody(body, CopyComparison.Digests.class)));
             case "POST /admin/step-clock" -> stepClock(parseBody(body, StepClockRequest.class));
             case "POST /admin/superuser" -> setSuperuser(parseBody(body, SuperuserRequest.class));
+            case "GET /admin/policy" ->
+                reportIfMember(
+                        membership.getState(),
+                        state -> PolicyStatus.fromPolicy(state.policy(), localNode.getConfiguredSettings()));
+            case "POST /admin/revoke" -> updatePolicy(parseBody(body, RevocationRequest.class));
+            case "POST /admin/settings" -> updatePolicy(parseBody(body, SettingsRequest.class));
             case "POST /admin/reload-faults" -> reloadFaults();
             case "GET /admin/backup/planned-ring" -> reportIfMember(membership.getState(), RingStatus::fromPlan);
             case "GET /admin/backup/metadata" -> runBackupOperation(BackupService::readMetadata);
@@ -239,6 +246,12 @@ public final class AdminApi {
                 report.completeOnTimeout(
                                 LossReport.refuse(TIMEOUT_MESSAGE), OPERATION_TIMEOUT_SECONDS, TimeUnit.SECONDS)
                         .join());
+    }
+
+    private HttpAnswer updatePolicy(PolicyChange change) {
+        // An invalid request must fail here, and not on the membership thread.
+        change.applyTo(ClusterPolicy.EMPTY);
+        return runOperation(callback -> membership.updatePolicy(change::applyTo, change.describeResult(), callback));
     }
 
     private HttpAnswer stepClock(StepClockRequest request) {

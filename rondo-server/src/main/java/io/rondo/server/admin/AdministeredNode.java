@@ -5,6 +5,7 @@ import io.rondo.membership.state.AdminResult;
 import io.rondo.server.archive.ArchiveService;
 import io.rondo.server.backup.BackupService;
 import io.rondo.server.backup.RestoreService;
+import io.rondo.server.config.LiveSettings;
 import io.rondo.server.metrics.NodeStatus;
 import io.rondo.server.restore.ArchiveRestoreService;
 import java.util.Optional;
@@ -13,6 +14,9 @@ import java.util.Optional;
 public interface AdministeredNode {
     /** Blocks until the event loops have answered. */
     NodeStatus getStatus();
+
+    /** Those of the node's own configuration, without the cluster's overrides. */
+    LiveSettings getConfiguredSettings();
 
     /** Empty until the node serves clients, and if they need not log in. */
     Optional<RoleCommands> findRoleCommands();

@@ -21,10 +21,10 @@ import io.netty.handler.codec.http.HttpServerKeepAliveHandler;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.QueryStringDecoder;
-import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.timeout.ReadTimeoutHandler;
 import io.netty.util.NetUtil;
+import io.rondo.server.security.NodeTls;
 import io.rondo.server.security.UnauthenticatedConnections;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -46,21 +46,21 @@ public final class HttpInitializer extends ChannelInitializer<Channel> {
     private static final int MAX_CONCURRENT_REQUESTS = 64;
 
     private final AdminApi api;
-    private final @Nullable SslContext sslContext;
+    private final @Nullable NodeTls tls;
     private final Semaphore requestPermits = new Semaphore(MAX_CONCURRENT_REQUESTS);
     private final Semaphore bodyBytes = new Semaphore(
             Math.clamp(Runtime.getRuntime().maxMemory() / 16, BodyLimiter.MAX_BODY_BYTES, Integer.MAX_VALUE));
     private final UnauthenticatedConnections unauthenticatedConnections = new UnauthenticatedConnections();
 
-    public HttpInitializer(AdminApi api, @Nullable SslContext sslContext) {
+    public HttpInitializer(AdminApi api, @Nullable NodeTls tls) {
         this.api = api;
-        this.sslContext = sslContext;
+        this.tls = tls;
     }
 
     @Override
     protected void initChannel(Channel channel) {
-        if (sslContext != null) {
-            channel.pipeline().addLast(sslContext.newHandler(channel.alloc()));
+        if (tls != null) {
+            tls.secureHttpChannel(channel);
         }
         channel.pipeline()
                 .addLast(
@@ -104,7 +104,7 @@ public final class HttpInitializer extends ChannelInitializer<Channel> {
     /** A web page is of the same origin once its own host name resolves to loopback. */
     private boolean hasForeignHost(Channel channel, FullHttpRequest request) {
         String host = request.headers().get(HttpHeaderNames.HOST, "localhost").replaceFirst(":\\d+$", "");
-        return sslContext == null
+        return tls == null
                 && ((InetSocketAddress) channel.localAddress()).getAddress().isLoopbackAddress()
                 && !(host.equalsIgnoreCase("localhost")
                         || NetUtil.isValidIpV4Address(host)

@@ -23,6 +23,7 @@ public final class ClientInitializer extends ChannelInitializer<Channel> {
     private final RequestProcessor processor;
     private final ClientLimits limits;
     private final ClientAdmission admission = new ClientAdmission();
+    private final ConnectionLimit connectionLimit;
     private final DoubleSupplier joinProgress;
     private final Semaphore largeFrameBytes;
     private final Semaphore pendingRequestBytes;
@@ -40,6 +41,7 @@ public final class ClientInitializer extends ChannelInitializer<Channel> {
         this.joinProgress = joinProgress;
         this.processor = processor;
         this.limits = limits;
+        connectionLimit = new ConnectionLimit(limits.maxConnections());
         largeFrameBytes = new Semaphore(limits.maxLargeRequestBytes());
         pendingRequestBytes = new Semaphore(limits.maxLargeRequestBytes());
         responseBacklog = new ResponseBacklog(limits.maxUnsentResponseBytes());
@@ -52,7 +54,10 @@ public final class ClientInitializer extends ChannelInitializer<Channel> {
 
     @Override
     public synchronized void initChannel(Channel channel) {
-        if (isDraining || !allowsConnections || connections.size() >= limits.maxConnections()) {
+        if (isDraining
+                || !allowsConnections
+                || !connectionLimit.tryAdmit(
+                        channel, connections.size(), processor.getClock().getMonotonicMicros())) {
             var _ = channel.close();
             return;
         }
@@ -71,6 +76,10 @@ public final class ClientInitializer extends ChannelInitializer<Channel> {
         connections.add(connection);
         channel.pipeline().addLast(connection);
         var _ = channel.closeFuture().addListener(_ -> removeConnection(connection));
+    }
+
+    public ConnectionLimit getConnectionLimit() {
+        return connectionLimit;
     }
 
     public ClientAdmission getAdmission() {

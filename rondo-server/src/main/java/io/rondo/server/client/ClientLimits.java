@@ -1,5 +1,6 @@
 package io.rondo.server.client;
 
+import io.rondo.server.config.LiveSettings;
 import java.time.Duration;
 
 /**
@@ -31,7 +32,7 @@ public record ClientLimits(
     /** Responses wait in direct memory, of which the JVM allows as much as of heap. */
     public static ClientLimits createDefault(int loopCount, Duration requestTimeout, Duration announcementWindow) {
         return new ClientLimits(
-                16_384,
+                LiveSettings.DEFAULT.maxClientConnections(),
                 16 << 20,
                 Math.clamp(Runtime.getRuntime().maxMemory() / 4, 32 << 20, 128 << 20),
                 Runtime.getRuntime().maxMemory() / 4,

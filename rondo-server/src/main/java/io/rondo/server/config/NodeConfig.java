@@ -1,6 +1,5 @@
 package io.rondo.server.config;
 
-import io.rondo.cql.reclaim.Sweeper;
 import io.rondo.membership.MembershipConfig;
 import io.rondo.membership.state.Address;
 import io.rondo.membership.state.NodeDescriptor;
@@ -30,26 +29,27 @@ import org.jspecify.annotations.Nullable;
  */
 public record NodeConfig(
         MembershipConfig membership,
+        InetAddress listenAddress,
         SeedResolver seedResolver,
         Path dataDirectory,
         @Nullable Integer loopCount,
         long storageMemoryBytes,
         IntFunction<Settings> engineSettings,
-        long scrubIntervalMicros,
-        long sweepIntervalMicros,
-        long slowRequestMicros,
+        LiveSettings liveSettings,
         Duration announcementWindow,
         @Nullable Path tlsDirectory,
         @Nullable Path faultFile) {
     public static final int MAX_LOOP_COUNT = Long.SIZE;
 
-    private static final long DEFAULT_SCRUB_INTERVAL_MICROS = 1_000_000;
-    private static final long DEFAULT_SLOW_REQUEST_MICROS = 250_000;
     private static final long DEFAULT_ANNOUNCEMENT_WINDOW_MICROS = 30_000_000;
 
     /** Throws {@link ConfigException} if a key is unknown, missing or invalid. */
     public static NodeConfig parse(ConfigValues values) {
-        InetAddress address = values.find("address", NodeConfig::parseAddress).orElse(InetAddress.getLoopbackAddress());
+        Optional<InetAddress> broadcastAddress = values.find("broadcast_address", NodeConfig::parseAddress);
+        Optional<InetAddress> clientAddress = values.find("broadcast_rpc_address", NodeConfig::parseAddress);
+        InetAddress address = values.find(
+                        "address", broadcastAddress.isPresent() ? Addresses::resolve : NodeConfig::parseAddress)
+                .orElse(InetAddress.getLoopbackAddress());
         Optional<String> zone = values.findText("zone");
         Optional<Path> dataDirectory = values.findPath("data_directory");
         int peerPort = findPort(values, "peer_port", Addresses.PEER_PORT);
@@ -66,10 +66,9 @@ public record NodeConfig(
                 .orElseGet(() -> Math.max(
                         StorageOptions.MIN_MEMORY_BYTES,
                         (getMachineMemoryBytes() - Runtime.getRuntime().maxMemory()) / 2));
-        IntFunction<Settings> engineSettings = parseEngineSettings(values);
-        long scrubIntervalMicros = values.findMicros("scrub_interval_ms").orElse(DEFAULT_SCRUB_INTERVAL_MICROS);
-        long sweepIntervalMicros = values.findMicros("sweep_interval_ms").orElse(Sweeper.STEP_INTERVAL_MILLIS * 1000);
-        long slowRequestMicros = values.findMicros("slow_request_ms").orElse(DEFAULT_SLOW_REQUEST_MICROS);
+        LiveSettings liveSettings = LiveSettings.DEFAULT.withValues(values);
+        IntFunction<Settings> engineSettings = parseEngineSettings(values, liveSettings.streamingBytesPerSecond());
+
         long announcementWindowMicros =
                 values.findMicros("announcement_window_ms").orElse(DEFAULT_ANNOUNCEMENT_WINDOW_MICROS);
         Optional<Path> tlsDirectory = values.findPath("tls_directory");
@@ -83,17 +82,22 @@ public record NodeConfig(
                     + " --insecure to give everyone who can reach it full access");
         }
         NodeDescriptor descriptor = new NodeDescriptor(
-                new Address(address.getHostAddress(), peerPort), clientPort, adminPort, getRequired(zone, "zone"));
+                new Address(broadcastAddress.orElse(address).getHostAddress(), peerPort),
+                clientPort,
+                adminPort,
+                getRequired(zone, "zone"),
+                NodeDescriptor.CURRENT_RELEASE,
+                clientAddress.map(InetAddress::getHostAddress).orElse(null),
+                NodeDescriptor.DEFAULT_DATACENTER);
         return new NodeConfig(
                 new MembershipConfig(descriptor, seedResolver.getAddresses(), replacedNodeId, maxLearners),
+                address,
                 seedResolver,
                 getRequired(dataDirectory, "data_directory"),
                 loopCount.orElse(null),
                 storageMemoryBytes,
                 engineSettings,
-                scrubIntervalMicros,
-                sweepIntervalMicros,
-                slowRequestMicros,
+                liveSettings,
                 Duration.of(announcementWindowMicros, ChronoUnit.MICROS),
                 tlsDirectory.orElse(null),
                 faultFile.orElse(null));
@@ -110,11 +114,10 @@ public record NodeConfig(
     }
 
     public InetSocketAddress getSocketAddress(int port) {
-        return new InetSocketAddress(
-                InetAddress.ofLiteral(getDescriptor().address().host()), port);
+        return new InetSocketAddress(listenAddress, port);
     }
 
-    private static IntFunction<Settings> parseEngineSettings(ConfigValues values) {
+    private static IntFunction<Settings> parseEngineSettings(ConfigValues values, long streamingBytesPerSecond) {
         Settings defaults = Settings.createDefault();
         long requestTimeoutMicros = values.findMicros("request_timeout_ms").orElse(defaults.requestTimeoutMicros());
         long minRetryMicros = values.findMicros("min_retry_ms").orElse(defaults.minRetryMicros());
@@ -129,8 +132,7 @@ public record NodeConfig(
                 values.findInteger("max_requests", 1, Integer.MAX_VALUE).orElse(defaults.maxRequests());
         int maxBatchCommands =
                 values.findInteger("max_batch_commands", 1, 1 << 16).orElse(defaults.maxBatchCommands());
-        long streamingBytesPerSecond =
-                values.findBytes("streaming_bytes_per_second", 1024).orElse(defaults.snapshotBytesPerSecond());
+
         return loopCount -> new Settings(
                 requestTimeoutMicros,
                 minRetryMicros,
@@ -149,7 +151,9 @@ public record NodeConfig(
 
     private static InetAddress parseAddress(String text) {
         InetAddress address = Addresses.resolve(text);
-        ConfigValues.checkValue(!address.isAnyLocalAddress(), "expected an address at which others reach this node");
+        ConfigValues.checkValue(
+                !address.isAnyLocalAddress(),
+                "expected an address at which others reach this node; address may be a wildcard only with broadcast_address");
         return address;
     }
 

@@ -21,6 +21,7 @@ import io.rondo.membership.Membership;
 import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.host.Event;
 import io.rondo.server.loop.EventLoop;
+import io.rondo.server.security.CertificateSummary;
 import io.rondo.storage.Storage;
 import io.rondo.storage.StorageMetric;
 import java.io.ByteArrayOutputStream;
@@ -73,6 +74,7 @@ public final class NodeMetrics {
                         includesHotTokens ? Stream.of(collectHotTokens()) : Stream.<MetricSnapshot>empty(),
                         collectStorageMetrics(),
                         collectNodeMetrics(status),
+                        Stream.ofNullable(status.certificate()).map(NodeMetrics::createExpiryGauge),
                         collectClusterMetrics(),
                         otherMetrics)
                 .flatMap(Function.identity())
@@ -181,6 +183,14 @@ public final class NodeMetrics {
                         "The cluster time of the end of the last scrub pass, or 0.",
                         status.lastScrubMicros() / 1e6),
                 createGauge("rondo_client_connections", "Open CQL connections.", status.clientConnectionCount()),
+                createGauge(
+                        "rondo_max_client_connections",
+                        "The limit on open CQL connections.",
+                        status.maxClientConnections()),
+                createCounter(
+                        "rondo_refused_client_connections",
+                        "CQL connections refused at that limit.",
+                        status.refusedConnectionCount()),
                 createGauge("rondo_transactions_in_memory", "Transactions not yet evicted.", status.transactionCount()),
                 createGauge(
                         "rondo_lagging_ranges",
@@ -190,6 +200,13 @@ public final class NodeMetrics {
                         "rondo_clock_offset_seconds",
                         "How far the wall clock is ahead of calendar time.",
                         status.clockOffsetMicros() / MICROS_PER_SECOND));
+    }
+
+    private static MetricSnapshot createExpiryGauge(CertificateSummary certificate) {
+        return createGauge(
+                "rondo_certificate_expiry_timestamp_seconds",
+                "The time at which the node's certificate or its issuer expires.",
+                (double) certificate.expirySeconds());
     }
 
     private Stream<MetricSnapshot> collectClusterMetrics() {

@@ -1,5 +1,6 @@
 package io.rondo.server.metrics;
 
+import io.rondo.server.security.CertificateSummary;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param scrubProgress the part of the token ring that the event loops' current passes have covered on average, from 0 to 1
  * @param lastScrubMicros the cluster time at which the earliest of the event loops' last passes ended, or 0
  * @param impairment why the node sheds its clients; null if it does not
+ * @param refusedConnectionCount the CQL connections that {@code maxClientConnections} has refused since the start
+ * @param certificate null without TLS
  */
 public record NodeStatus(
         Phase phase,
@@ -29,7 +32,10 @@ public record NodeStatus(
         double scrubProgress,
         long lastScrubMicros,
         long clockOffsetMicros,
-        @Nullable String impairment) {
+        @Nullable String impairment,
+        int maxClientConnections,
+        long refusedConnectionCount,
+        @Nullable CertificateSummary certificate) {
 
     public enum Phase {
         /** Waiting for {@code admin init}, for its seeds to admit it, or for the cluster time of a peer. */

@@ -2,22 +2,22 @@ package io.rondo.server.peer;
 
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
-import io.netty.handler.ssl.SslContext;
 import io.rondo.server.peer.Handshake.Status;
+import io.rondo.server.security.NodeTls;
 import io.rondo.server.security.UnauthenticatedConnections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Answers the handshake of each inbound connection on the control loop, and passes the connection to its transport. */
 public final class Acceptor extends ChannelInitializer<Channel> {
-    private final @Nullable SslContext sslContext;
+    private final @Nullable NodeTls tls;
     private final Handshaker handshaker;
     private final ControlTransport controlTransport;
     private final UnauthenticatedConnections unauthenticatedConnections = new UnauthenticatedConnections();
     private volatile List<EngineTransport> engineTransports = List.of();
 
-    public Acceptor(@Nullable SslContext sslContext, Handshaker handshaker, ControlTransport controlTransport) {
-        this.sslContext = sslContext;
+    public Acceptor(@Nullable NodeTls tls, Handshaker handshaker, ControlTransport controlTransport) {
+        this.tls = tls;
         this.handshaker = handshaker;
         this.controlTransport = controlTransport;
     }
@@ -29,8 +29,9 @@ public final class Acceptor extends ChannelInitializer<Channel> {
 
     @Override
     protected void initChannel(Channel channel) {
-        if (sslContext != null) {
-            channel.pipeline().addLast(sslContext.newHandler(channel.alloc()), unauthenticatedConnections);
+        if (tls != null) {
+            tls.securePeerChannel(channel);
+            channel.pipeline().addLast(unauthenticatedConnections);
         }
         Connection connection = new Connection(channel);
         var _ = connection.getPeerHandshake().thenAccept(request -> {

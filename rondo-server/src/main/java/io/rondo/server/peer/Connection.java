@@ -7,7 +7,6 @@ import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.WriteBufferWaterMark;
-import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.rondo.server.loop.Sockets;
 import java.io.IOException;
 import java.nio.channels.ClosedChannelException;
@@ -98,15 +97,6 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
         } else {
             close();
         }
-    }
-
-    /** The channel is closed by the time that the exception of a failed handshake arrives. */
-    @Override
-    public void userEventTriggered(ChannelHandlerContext context, Object event) {
-        if (event instanceof SslHandshakeCompletionEvent completion && !completion.isSuccess()) {
-            CertificateFailures.logValidityFailure(channel.remoteAddress(), completion.cause());
-        }
-        context.fireUserEventTriggered(event);
     }
 
     @Override

@@ -4,23 +4,23 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
-import io.netty.handler.ssl.SslContext;
 import io.rondo.membership.state.Address;
 import io.rondo.server.fault.FaultInjector;
 import io.rondo.server.fault.LinkFault;
 import io.rondo.server.loop.EventLoop;
 import io.rondo.server.loop.Sockets;
+import io.rondo.server.security.NodeTls;
 import org.jspecify.annotations.Nullable;
 
 /** Opens connections to peers. Thread-safe. */
 public final class Connector {
     private static final int CONNECT_TIMEOUT_MILLIS = 1000;
 
-    private final @Nullable SslContext sslContext;
+    private final @Nullable NodeTls tls;
     private final FaultInjector faults;
 
-    public Connector(@Nullable SslContext sslContext, FaultInjector faults) {
-        this.sslContext = sslContext;
+    public Connector(@Nullable NodeTls tls, FaultInjector faults) {
+        this.tls = tls;
         this.faults = faults;
     }
 
@@ -35,8 +35,8 @@ public final class Connector {
                 .handler(new ChannelInboundHandlerAdapter())
                 .connect(address.host(), address.port());
         Channel channel = connecting.channel();
-        if (sslContext != null) {
-            channel.pipeline().addLast(sslContext.newHandler(channel.alloc(), address.host(), address.port()));
+        if (tls != null) {
+            tls.secureOutboundChannel(channel, address.host(), address.port());
         }
         Connection connection = new Connection(channel);
         connecting.addListener(_ -> {

@@ -43,6 +43,17 @@ public final class ControlTransport implements ControlNetwork {
         }
     }
 
+    /** This network, except that messages to {@code ownAddress} use no socket. Behind address translation, a node may not reach that address. */
+    public ControlNetwork withLocalDelivery(Address ownAddress) {
+        return (address, message) -> {
+            if (address.equals(ownAddress)) {
+                loop.execute(() -> receiver.accept(message));
+            } else {
+                send(address, message);
+            }
+        };
+    }
+
     void readFrame(ByteBuf payload) {
         while (payload.isReadable()) {
             byte[] message = ByteBufUtil.getBytes(payload.readSlice(payload.readInt()));

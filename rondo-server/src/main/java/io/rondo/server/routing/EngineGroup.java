@@ -18,6 +18,7 @@ import io.rondo.protocol.message.MessageRouter;
 import io.rondo.protocol.ring.Ranges;
 import io.rondo.server.disk.RowExportFiles;
 import io.rondo.server.loop.EventLoop;
+import io.rondo.server.loop.PeriodicTask;
 import io.rondo.server.peer.Connector;
 import io.rondo.server.peer.EngineTransport;
 import io.rondo.server.peer.Handshaker;
@@ -27,8 +28,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Phaser;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -62,6 +63,8 @@ public final class EngineGroup implements EngineTransport.Receiver, EngineDirect
     private final List<EngineTransport> transports = new ArrayList<>();
     private final List<Engine> engines = new ArrayList<>();
     private final List<Inbox> inboxes = new ArrayList<>();
+    private final List<PeriodicTask> scrubTasks = new CopyOnWriteArrayList<>();
+    private final StreamingBudget streamingBudget;
     private final LargeRowTokens largeRowTokens = new LargeRowTokens();
 
     public EngineGroup(Environment environment, LocalMember member, ClusterState state) {
@@ -70,8 +73,7 @@ public final class EngineGroup implements EngineTransport.Receiver, EngineDirect
         observations = environment.observations();
         ranges = state.topology().ranges();
         LargeInputLocks largeInputLocks = new LargeInputLocks();
-        StreamingBudget streamingBudget =
-                StreamingBudget.create(environment.settings().snapshotBytesPerSecond());
+        streamingBudget = StreamingBudget.create(environment.settings().snapshotBytesPerSecond());
         router = new MessageRouter(ranges, loops.size());
         for (int index = 0; index < loops.size(); index++) {
             EngineTransport transport = new EngineTransport(
@@ -105,8 +107,8 @@ public final class EngineGroup implements EngineTransport.Receiver, EngineDirect
         return largeRowTokens.containsAny(tokens);
     }
 
-    /** Replays all journals in parallel, and starts the scrub, which compares up to one chunk per loop and interval. */
-    public CompletableFuture<?> start(long scrubIntervalMicros) {
+    /** Replays all journals in parallel. */
+    public CompletableFuture<?> start() {
         List<EventLoop> distinctLoops = loops.stream().distinct().toList();
         // No engine may send to another before that one's loop is inside this task.
         Phaser barrier = new Phaser(distinctLoops.size());
@@ -115,26 +117,27 @@ public final class EngineGroup implements EngineTransport.Receiver, EngineDirect
                     barrier.arriveAndAwaitAdvance();
                     IntStream.range(0, loops.size())
                             .filter(index -> loops.get(index) == loop)
-                            .forEach(index -> startEngine(engines.get(index), loop, scrubIntervalMicros));
+                            .forEach(index -> startEngine(engines.get(index), loop));
                     return loop;
                 }))
                 .toArray(CompletableFuture<?>[]::new));
     }
 
-    private static void startEngine(Engine engine, EventLoop loop, long scrubIntervalMicros) {
+    /** Call after {@link #start}. The first call starts the scrub, which compares up to one chunk per loop and interval. */
+    public void setRates(long streamingBytesPerSecond, long scrubIntervalMicros) {
+        streamingBudget.setRate(streamingBytesPerSecond);
+        scrubTasks.forEach(task -> task.setInterval(scrubIntervalMicros));
+    }
+
+    private void startEngine(Engine engine, EventLoop loop) {
         engine.start();
         loop.addPoller(engine::poll);
         ScrubPacer pacer = new ScrubPacer(loop::getStallNanos, System.nanoTime());
-        var _ = loop.getIo()
-                .scheduleWithFixedDelay(
-                        () -> {
-                            if (pacer.tryStartChunk(System.nanoTime())) {
-                                loop.execute(engine::scrubNextChunk);
-                            }
-                        },
-                        scrubIntervalMicros,
-                        scrubIntervalMicros,
-                        TimeUnit.MICROSECONDS);
+        scrubTasks.add(new PeriodicTask(loop, () -> {
+            if (pacer.tryStartChunk(System.nanoTime())) {
+                loop.execute(engine::scrubNextChunk);
+            }
+        }));
     }
 
     public List<EngineTransport> getTransports() {

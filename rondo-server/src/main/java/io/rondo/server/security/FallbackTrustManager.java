@@ -1,30 +1,26 @@
 package io.rondo.server.security;
 
-import java.io.ByteArrayInputStream;
 import java.net.Socket;
-import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
 import java.security.cert.CertificateException;
-import java.security.cert.CertificateFactory;
 import java.security.cert.PKIXBuilderParameters;
 import java.security.cert.TrustAnchor;
 import java.security.cert.X509Certificate;
 import java.time.InstantSource;
-import java.util.Base64;
 import java.util.Date;
-import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import javax.net.ssl.CertPathTrustManagerParameters;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.TrustManagerFactory;
 import javax.net.ssl.X509ExtendedTrustManager;
 
-/** Accepts a certificate that passes all of the JDK's checks, either by the wall clock or by a fallback clock. */
+/**
+ * Accepts an unrevoked certificate that passes the JDK's checks, either by the wall clock or by a fallback clock. It verifies a
+ * server's name for an {@link SSLEngine}, and leaves that to the caller for a socket.
+ */
 final class FallbackTrustManager extends X509ExtendedTrustManager {
-    private static final Pattern CERTIFICATE_PATTERN =
-            Pattern.compile("BEGIN\\s[^-\\r\\n]*CERTIFICATE[^-\\r\\n]*-+([A-Za-z0-9+/=\\s]+)-+END");
 
     @FunctionalInterface
     private interface Check {
@@ -34,44 +30,60 @@ final class FallbackTrustManager extends X509ExtendedTrustManager {
     private final X509ExtendedTrustManager primary;
     private final X509ExtendedTrustManager fallback;
 
-    FallbackTrustManager(byte[] authorityPem, InstantSource fallbackClock) throws GeneralSecurityException {
-        Set<TrustAnchor> anchors = parseAnchors(authorityPem);
+    private final RevocationCheck revocationCheck;
+    private final ServerNameVerifier nameVerifier;
+    private final List<String> ownNames;
+
+    FallbackTrustManager(
+            List<X509Certificate> authorities,
+            InstantSource fallbackClock,
+            RevocationCheck revocationCheck,
+            ServerNameVerifier nameVerifier,
+            List<String> ownNames)
+            throws GeneralSecurityException {
+        this.revocationCheck = revocationCheck;
+        this.nameVerifier = nameVerifier;
+        this.ownNames = ownNames;
+        Set<TrustAnchor> anchors = authorities.stream()
+                .map(authority -> new TrustAnchor(authority, null))
+                .collect(Collectors.toSet());
         primary = createManager(anchors, InstantSource.system());
         fallback = createManager(anchors, fallbackClock);
     }
 
     @Override
     public void checkClientTrusted(X509Certificate[] chain, String authType) throws CertificateException {
-        runCheck(manager -> manager.checkClientTrusted(chain, authType));
+        runCheck(chain[0], manager -> manager.checkClientTrusted(chain, authType));
     }
 
     @Override
     public void checkClientTrusted(X509Certificate[] chain, String authType, Socket socket)
             throws CertificateException {
-        runCheck(manager -> manager.checkClientTrusted(chain, authType, socket));
+        runCheck(chain[0], manager -> manager.checkClientTrusted(chain, authType, socket));
     }
 
     @Override
     public void checkClientTrusted(X509Certificate[] chain, String authType, SSLEngine engine)
             throws CertificateException {
-        runCheck(manager -> manager.checkClientTrusted(chain, authType, engine));
+        runCheck(chain[0], manager -> manager.checkClientTrusted(chain, authType, engine));
     }
 
     @Override
     public void checkServerTrusted(X509Certificate[] chain, String authType) throws CertificateException {
-        runCheck(manager -> manager.checkServerTrusted(chain, authType));
+        runCheck(chain[0], manager -> manager.checkServerTrusted(chain, authType));
     }
 
     @Override
     public void checkServerTrusted(X509Certificate[] chain, String authType, Socket socket)
             throws CertificateException {
-        runCheck(manager -> manager.checkServerTrusted(chain, authType, socket));
+        runCheck(chain[0], manager -> manager.checkServerTrusted(chain, authType, socket));
     }
 
     @Override
     public void checkServerTrusted(X509Certificate[] chain, String authType, SSLEngine engine)
             throws CertificateException {
-        runCheck(manager -> manager.checkServerTrusted(chain, authType, engine));
+        runCheck(chain[0], manager -> manager.checkServerTrusted(chain, authType, engine));
+        nameVerifier.checkServer(chain[0], engine.getPeerHost(), ownNames);
     }
 
     @Override
@@ -79,7 +91,8 @@ final class FallbackTrustManager extends X509ExtendedTrustManager {
         return primary.getAcceptedIssuers();
     }
 
-    private void runCheck(Check check) throws CertificateException {
+    private void runCheck(X509Certificate certificate, Check check) throws CertificateException {
+        revocationCheck.checkCertificate(certificate);
         try {
             check.run(primary);
         } catch (CertificateException failure) {
@@ -89,22 +102,6 @@ final class FallbackTrustManager extends X509ExtendedTrustManager {
                 throw failure;
             }
         }
-    }
-
-    /** The JDK's own parser refuses other blocks, and some layouts that earlier releases accepted. */
-    private static Set<TrustAnchor> parseAnchors(byte[] pem) throws CertificateException {
-        CertificateFactory factory = CertificateFactory.getInstance("X.509");
-        Set<TrustAnchor> anchors = new HashSet<>();
-        Matcher matcher = CERTIFICATE_PATTERN.matcher(new String(pem, StandardCharsets.US_ASCII));
-        while (matcher.find()) {
-            byte[] encoded = Base64.getMimeDecoder().decode(matcher.group(1));
-            anchors.add(new TrustAnchor(
-                    (X509Certificate) factory.generateCertificate(new ByteArrayInputStream(encoded)), null));
-        }
-        if (anchors.isEmpty()) {
-            throw new CertificateException(TlsContexts.AUTHORITY_FILE + " has no certificate in PEM format");
-        }
-        return anchors;
     }
 
     private static X509ExtendedTrustManager createManager(Set<TrustAnchor> anchors, InstantSource clock)

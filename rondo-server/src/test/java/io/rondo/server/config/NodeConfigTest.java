@@ -54,6 +54,23 @@ class NodeConfigTest {
     }
 
     @Test
+    void advertisesOtherAddressesThanItListensOn() throws IOException {
+        String text = MINIMAL + "address: 0.0.0.0\nbroadcast_address: 192.0.2.1\n";
+        NodeConfig config = parse(text + "insecure: true\nbroadcast_rpc_address: 192.0.2.2");
+
+        assertThat(config.getSocketAddress(7000).getAddress().isAnyLocalAddress())
+                .isTrue();
+        assertThat(config.getDescriptor().address()).isEqualTo(new Address("192.0.2.1", 7000));
+        assertThat(config.getDescriptor().getClientAddress()).isEqualTo(new Address("192.0.2.2", 9042));
+        assertThat(parse(text + "insecure: true")
+                        .getDescriptor()
+                        .getClientAddress()
+                        .host())
+                .isEqualTo("192.0.2.1");
+        assertThatThrownBy(() -> parse(text)).hasMessageContaining("--insecure");
+    }
+
+    @Test
     void flagOverridesFile() throws IOException {
         ConfigValues values = load(MINIMAL);
         values.override("zone", "b");

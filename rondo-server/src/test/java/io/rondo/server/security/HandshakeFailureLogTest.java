@@ -1,4 +1,4 @@
-package io.rondo.server.peer;
+package io.rondo.server.security;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -7,22 +7,24 @@ import java.security.cert.CertificateException;
 import java.security.cert.CertificateExpiredException;
 import java.security.cert.CertificateNotYetValidException;
 import javax.net.ssl.SSLHandshakeException;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
-class CertificateFailuresTest {
+class HandshakeFailureLogTest {
     @Test
     void namesTheDateAndTheClock() {
         assertThat(describeFailure(new CertificateExpiredException("NotAfter: 2020")))
                 .contains("has expired by this machine's clock (NotAfter: 2020)");
         assertThat(describeFailure(new CertificateNotYetValidException("NotBefore: 2040")))
                 .contains("is not yet valid by this machine's clock (NotBefore: 2040)");
-        assertThat(describeFailure(new CertificateException("unknown authority")))
-                .isNull();
     }
 
-    private static @Nullable String describeFailure(CertificateException cause) {
-        return CertificateFailures.describeValidityFailure(
-                new SSLHandshakeException("PKIX path validation failed", new CertPathValidatorException(cause)));
+    @Test
+    void keepsAnyOtherMessageOnOneLine() {
+        assertThat(describeFailure(new CertificateException("other"))).isEqualTo("PKIX path validation failed");
+    }
+
+    private static String describeFailure(CertificateException cause) {
+        return HandshakeFailureLog.describeFailure(
+                new SSLHandshakeException("PKIX path\nvalidation failed", new CertPathValidatorException(cause)));
     }
 }
