@@ -102,7 +102,9 @@ final class Dispatcher {
     }
 
     private void dispatchToTransaction(Address sender, Message.ForTransaction message) {
-        if (!(message instanceof Outcome)) {
+        if (message instanceof ApplyDelta) {
+            components.retainedOutcomes.removeOutcome(message.id());
+        } else if (!(message instanceof Outcome)) {
             components.retainedOutcomes.onRequest(sender, message.id());
         }
         switch (message) {

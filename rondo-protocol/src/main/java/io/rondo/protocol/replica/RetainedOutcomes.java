@@ -15,7 +15,7 @@ import java.util.SequencedMap;
 import java.util.stream.LongStream;
 
 /**
- * Keeps the outcomes that did not come from their coordinator, for one request timeout. A watermark can evict a transaction sooner, and a
+ * Keeps the outcomes that did not come from their coordinator, until that has sent its own or a request timeout has passed. A watermark can evict a transaction sooner, and a
  * coordinator that has missed the results could then not answer its clients.
  */
 public final class RetainedOutcomes {
@@ -63,6 +63,14 @@ public final class RetainedOutcomes {
             entries.put(outcome.id(), new Entry(outcome, byteCount, scheduler.getNowMicros() + lifetimeMicros));
             totalBytes += byteCount;
             evictEntries();
+        }
+    }
+
+    /** Notes that the coordinator of {@code id} has executed it, and so has the results. */
+    public void removeOutcome(TxnId id) {
+        Entry entry = entries.isEmpty() ? null : entries.remove(id);
+        if (entry != null) {
+            totalBytes -= entry.byteCount();
         }
     }
 

@@ -182,6 +182,10 @@ public final class TransferThrottle {
     }
 
     private static long sumLengths(List<byte[]> results) {
-        return results.stream().mapToLong(result -> result.length).sum();
+        long byteCount = 0;
+        for (int index = 0; index < results.size(); index++) {
+            byteCount += results.get(index).length;
+        }
+        return byteCount;
     }
 }
