@@ -95,7 +95,7 @@ A model that wrote none of these changes compared them with `c3314bcd`, by readi
 
 ## Changes of 0.7.0 that still need an independent check
 
-- `CampaignTest.archiveHoldsTheSerialOrder` expects seed 53 to fail ([U90](bugs/U90-archive-gap-after-a-move.md)), and runs 150 seeds with ring changes, not 100.
+- `CampaignTest.archiveHoldsTheSerialOrder` expected seed 53 to fail until [U90](bugs/U90-archive-gap-after-a-move.md) was fixed, and runs 150 seeds with ring changes, not 100.
 - `ArchiveIT` damages every base copy of a range. It failed once when it damaged one; that a second copy existed is inferred from the code.
 - `Residues` in the simulator gained three allowances after seeds failed: W92, U69, and a winning CAS that is marked as idempotent.
 - `NativeProtocolTest` tolerates timeouts for mutated frames, and the test of concurrent password changes accepts two errors.

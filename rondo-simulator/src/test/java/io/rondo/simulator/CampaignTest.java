@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rondo.simulator.archive.ArchiveEvent;
 import io.rondo.testing.KnownBug;
-import java.util.TreeMap;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -42,14 +41,8 @@ class CampaignTest {
                 Long.getLong("rondo.seeds", hasRingChanges ? 150 : 100),
                 new Simulation.Mode(hasRingChanges, false, false, true),
                 THREAD_COUNT,
-                2);
-        var violationsBySeed = new TreeMap<>(campaign.getViolationsBySeed());
-        if (hasRingChanges) {
-            Throwable gapAfterMove = violationsBySeed.remove(53L);
-            KnownBug.expectFailure("U90", () -> assertThat(gapAfterMove).isNull());
-            assertThat(gapAfterMove).hasMessageContaining("the archive lacks the start of");
-        }
-        assertThat(violationsBySeed).isEmpty();
+                1);
+        assertThat(campaign.getViolationsBySeed()).isEmpty();
         assertThat(campaign.getMissedEvents())
                 .doesNotContainAnyElementsOf(
                         Stream.of(ArchiveEvent.values()).map(Enum::name).toList());

@@ -1,5 +1,6 @@
 package io.rondo.archive.catalog;
 
+import io.rondo.protocol.txn.Bound;
 import io.rondo.protocol.txn.LogInterval;
 import io.rondo.protocol.txn.Timestamp;
 import java.util.ArrayList;
@@ -14,7 +15,7 @@ final class RangeLog {
 
     private final List<Base> bases;
     private final List<Piece> pieces;
-    /** The union of the pieces. */
+    /** The times that the pieces have for every token. */
     private final List<LogInterval> runs;
 
     RangeLog(List<Base> bases, List<Piece> pieces) {
@@ -22,7 +23,9 @@ final class RangeLog {
                 .sorted(Comparator.comparingLong(Base::getFirstPointMicros))
                 .toList();
         this.pieces = pieces;
-        this.runs = LogInterval.joinAll(pieces.stream().map(Piece::interval));
+        this.runs = LogInterval.joinAll(pieces.stream().map(Piece::interval)).stream()
+                .map(LogInterval::selectCommonPart)
+                .toList();
     }
 
     /** Oldest first. */
@@ -38,8 +41,9 @@ final class RangeLog {
     Optional<Window> findWindow(Base base) {
         LogInterval scan = base.interval();
         return runs.stream()
-                .filter(run ->
-                        run.hasSameLog(scan) && run.contains(scan.fromMicros()) && run.toMicros() >= scan.toMicros())
+                .filter(run -> run.hasSameLog(scan)
+                        && run.fromMicros() <= scan.fromMicros()
+                        && run.toMicros() >= scan.toMicros())
                 .map(run -> new Window(base.getFirstPointMicros(), Timestamp.toClusterMicros(run.toMicros())))
                 .filter(window -> window.firstMicros() <= window.lastMicros())
                 .findFirst();
@@ -48,7 +52,7 @@ final class RangeLog {
     /** The times after the start of {@code base} whose outcomes the log lacks, although it has later ones. */
     List<Window> listHolesAfter(Base base) {
         List<Window> holes = new ArrayList<>();
-        LogInterval reached = base.interval().withEnd(base.interval().fromMicros());
+        LogInterval reached = base.interval().withEnd(base.interval().from());
         for (LogInterval run : runs) {
             boolean isLaterLog = run.lossEpoch() > reached.lossEpoch();
             if (isLaterLog || (run.hasSameLog(reached) && run.toMicros() > reached.toMicros())) {
@@ -75,24 +79,10 @@ final class RangeLog {
     }
 
     private List<RangePlan.Step> listSteps(LogInterval scan, long pointMicros) {
-        List<RangePlan.Step> steps = new ArrayList<>();
-        long reachedMicros = scan.fromMicros();
-        for (Piece piece : pieces.stream()
-                .sorted(Comparator.comparing(Piece::interval, LogInterval.ORDER))
-                .toList()) {
-            boolean isNeeded =
-                    reachedMicros < scan.toMicros() || Timestamp.toClusterMicros(reachedMicros) < pointMicros;
-            if (isNeeded
-                    && piece.interval().hasSameLog(scan)
-                    && piece.interval().contains(reachedMicros)) {
-                steps.add(new RangePlan.Step(
-                        piece.segment().object(),
-                        scan.lossEpoch(),
-                        reachedMicros,
-                        piece.interval().toMicros()));
-                reachedMicros = piece.interval().toMicros();
-            }
-        }
-        return steps;
+        return scan.withEnd(Bound.of(Long.MAX_VALUE)).selectChain(pieces, Piece::interval).stream()
+                .takeWhile(link -> link.part().fromMicros() < scan.toMicros()
+                        || Timestamp.toClusterMicros(link.part().fromMicros()) < pointMicros)
+                .map(link -> new RangePlan.Step(link.source().segment().object(), link.part()))
+                .toList();
     }
 }

@@ -1,6 +1,7 @@
 package io.rondo.archive.catalog;
 
 import io.rondo.archive.store.ObjectStore;
+import io.rondo.protocol.txn.LogInterval;
 import java.util.List;
 
 /**
@@ -10,7 +11,11 @@ import java.util.List;
  */
 public record RangePlan(int range, List<ObjectStore.StoredObject> baseParts, List<Step> steps) {
     /** An interval of the log, and a segment that has all of it. */
-    public record Step(ObjectStore.StoredObject segment, int lossEpoch, long fromMicros, long toMicros) {}
+    public record Step(ObjectStore.StoredObject segment, LogInterval interval) {
+        public long fromMicros() {
+            return interval.fromMicros();
+        }
+    }
 
     public long countBaseBytes() {
         return baseParts.stream().mapToLong(ObjectStore.StoredObject::size).sum();

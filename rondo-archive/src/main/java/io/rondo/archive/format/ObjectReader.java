@@ -58,10 +58,32 @@ public final class ObjectReader {
         List<ObjectIndex.Extent> extents = extentsByRange.getOrDefault(range, List.of()).stream()
                 .filter(extent -> filter.test(extent.interval()))
                 .toList();
-        int rangeEndBlockIndex = findEndBlockIndex(extents);
-        for (ObjectIndex.Extent extent : extents) {
+        readParts(
+                extents.stream()
+                        .map(extent -> new LogInterval.Link<>(extent, extent.interval()))
+                        .toList(),
+                visitor);
+    }
+
+    /** Visits the extents that cover {@code interval}, each with the part that its predecessors lack, if that matches {@code filter}. */
+    public void readChain(LogInterval interval, Predicate<LogInterval> filter, ExtentVisitor visitor)
+            throws IOException, InterruptedException {
+        List<ObjectIndex.Extent> extents = extentsByRange.getOrDefault(interval.range(), List.of());
+        readParts(
+                interval.selectChain(extents, ObjectIndex.Extent::interval).stream()
+                        .filter(link -> filter.test(link.part()))
+                        .toList(),
+                visitor);
+    }
+
+    private void readParts(List<LogInterval.Link<ObjectIndex.Extent>> links, ExtentVisitor visitor)
+            throws IOException, InterruptedException {
+        int rangeEndBlockIndex =
+                findEndBlockIndex(links.stream().map(LogInterval.Link::source).toList());
+        for (LogInterval.Link<ObjectIndex.Extent> link : links) {
+            ObjectIndex.Extent extent = link.source();
             visitor.visitExtent(
-                    extent.interval(),
+                    link.part(),
                     extent.length() == 0
                             ? new byte[0]
                             : Arrays.copyOfRange(

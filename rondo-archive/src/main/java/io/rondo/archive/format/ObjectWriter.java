@@ -37,10 +37,10 @@ public final class ObjectWriter implements Closeable {
         if (last != null
                 && last.blockIndex() == extent.blockIndex()
                 && last.interval().hasSameLog(interval)
-                && last.interval().toMicros() == interval.fromMicros()) {
+                && last.interval().to().equals(interval.from())) {
             extents.removeLast();
             extent = new ObjectIndex.Extent(
-                    last.interval().withEnd(interval.toMicros()),
+                    last.interval().withEnd(interval.to()),
                     last.blockIndex(),
                     last.offset(),
                     last.length() + contents.length);

@@ -41,12 +41,12 @@ public final class PlanReader {
         }
     }
 
-    /** Reads the writes from the start of the base copy up to the point, in commit order. */
+    /** Reads the writes from the start of the base copy up to the point, in commit order for each token. */
     public void readLog(RangePlan plan, WriteSource.Visitor visitor) throws IOException, InterruptedException {
         for (RangePlan.Step step : plan.steps()) {
-            StepCursor cursor = new StepCursor(
-                    new LogInterval(plan.range(), step.lossEpoch(), step.fromMicros(), step.toMicros()), visitor);
-            getSegmentReader(step.segment()).readRange(plan.range(), cursor::isNeeded, cursor);
+            getSegmentReader(step.segment())
+                    .readChain(
+                            step.interval(), this::isNeeded, (part, contents) -> visitEntries(part, contents, visitor));
         }
     }
 
@@ -65,37 +65,21 @@ public final class PlanReader {
         return new ObjectReader(archive, object.key(), ObjectIndex.read(archive, object), ranges::contains);
     }
 
-    /** Skips what precedes a step, and what the extents of one segment repeat. */
-    private final class StepCursor implements ObjectReader.ExtentVisitor {
-        private final WriteSource.Visitor visitor;
-        private LogInterval remainder;
+    private boolean isNeeded(LogInterval part) {
+        // Cluster time can go back where a range is rebased.
+        boolean isRebased =
+                part.fromMicros() < Timestamp.REBASE_OFFSET_MICROS && part.toMicros() >= Timestamp.REBASE_OFFSET_MICROS;
+        return isRebased || Timestamp.toClusterMicros(part.fromMicros()) < pointMicros;
+    }
 
-        StepCursor(LogInterval step, WriteSource.Visitor visitor) {
-            this.remainder = step;
-            this.visitor = visitor;
-        }
-
-        boolean isNeeded(LogInterval extent) {
-            // Cluster time can go back where a range is rebased.
-            boolean isRebased = extent.fromMicros() < Timestamp.REBASE_OFFSET_MICROS
-                    && extent.toMicros() >= Timestamp.REBASE_OFFSET_MICROS;
-            return extent.hasSameLog(remainder)
-                    && extent.toMicros() > remainder.fromMicros()
-                    && extent.fromMicros() < remainder.toMicros()
-                    && (isRebased || Timestamp.toClusterMicros(extent.fromMicros()) < pointMicros);
-        }
-
-        @Override
-        public void visitExtent(LogInterval extent, byte[] contents) throws IOException, InterruptedException {
-            for (LogEntry entry : ExtentCodec.decodeEntries(contents)) {
-                long micros = entry.timestamp().micros();
-                if (remainder.contains(micros) && Timestamp.toClusterMicros(micros) < pointMicros) {
-                    for (Write write : entry.writes()) {
-                        visitor.visitWrite(write);
-                    }
+    private void visitEntries(LogInterval part, byte[] contents, WriteSource.Visitor visitor)
+            throws IOException, InterruptedException {
+        for (LogEntry entry : ExtentCodec.decodeEntries(contents)) {
+            if (entry.isIn(part) && Timestamp.toClusterMicros(entry.timestamp().micros()) < pointMicros) {
+                for (Write write : entry.writes()) {
+                    visitor.visitWrite(write);
                 }
             }
-            remainder = remainder.selectFrom(extent.toMicros());
         }
     }
 }

@@ -15,10 +15,11 @@ import io.rondo.protocol.state.ArchiveBacklog;
 import io.rondo.protocol.state.OutcomePositions;
 import io.rondo.protocol.state.RangeState;
 import io.rondo.protocol.state.ReplicaState;
+import io.rondo.protocol.txn.Bound;
 import io.rondo.protocol.txn.LogInterval;
 import it.unimi.dsi.fastutil.HashCommon;
-import it.unimi.dsi.fastutil.ints.Int2LongMap;
-import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
@@ -51,9 +52,9 @@ public final class ArchiveSource {
     private final ArchiveBacklog backlog;
 
     /** By range, the end of the final intervals at the start of the current takeover period. */
-    private Int2LongMap recentEndsMicros = new Int2LongOpenHashMap();
+    private Int2ObjectMap<Bound> recentEnds = new Int2ObjectOpenHashMap<>();
     /** The same for the previous period. What is still unsealed below that is overdue. */
-    private Int2LongMap overdueEndsMicros = new Int2LongOpenHashMap();
+    private Int2ObjectMap<Bound> overdueEnds = new Int2ObjectOpenHashMap<>();
 
     private long periodEndMicros;
 
@@ -147,11 +148,11 @@ public final class ArchiveSource {
             return;
         }
         periodEndMicros = nowMicros + TAKEOVER_IN_BARRIER_INTERVALS * settings.barrierIntervalMicros();
-        overdueEndsMicros = recentEndsMicros;
-        recentEndsMicros = new Int2LongOpenHashMap();
+        overdueEnds = recentEnds;
+        recentEnds = new Int2ObjectOpenHashMap<>();
         for (int range : backlog.listRanges()) {
             for (LogInterval interval : backlog.listFinalIntervals(range)) {
-                recentEndsMicros.mergeLong(range, interval.toMicros(), Math::max);
+                recentEnds.merge(range, interval.to(), Bound::max);
                 failureDetector.probeNode(findPreferredReplica(range));
             }
         }
@@ -164,7 +165,7 @@ public final class ArchiveSource {
             return intervals;
         }
         List<LogInterval> overdue = intervals.stream()
-                .filter(interval -> interval.fromMicros() < overdueEndsMicros.get(range))
+                .filter(interval -> !interval.from().covers(overdueEnds.getOrDefault(range, Bound.ZERO)))
                 .toList();
         if (!overdue.isEmpty()) {
             observer.countEvent(Event.ARCHIVE_TAKEOVER);

@@ -42,7 +42,8 @@ public record LogBatch(List<LogInterval> intervals, List<TokenOutcome> outcomes,
         List<LogEntry> entries = new ArrayList<>();
         TokenOutcome previous = null;
         for (TokenOutcome outcome : sortedOutcomes) {
-            if (interval.contains(outcome.micros()) && (previous == null || ORDER.compare(previous, outcome) != 0)) {
+            if (interval.contains(outcome.token(), outcome.micros())
+                    && (previous == null || ORDER.compare(previous, outcome) != 0)) {
                 entries.add(
                         new LogEntry(outcome.getTimestamp(), outcome.effect().writes()));
             }

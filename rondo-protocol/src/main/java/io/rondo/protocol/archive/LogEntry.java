@@ -1,8 +1,19 @@
 package io.rondo.protocol.archive;
 
+import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Write;
+import io.rondo.protocol.txn.LogInterval;
 import io.rondo.protocol.txn.Timestamp;
 import java.util.List;
 
 /** The writes of one transaction on one token. All entries of a transaction have the same timestamp, which no other has. */
-public record LogEntry(Timestamp timestamp, List<Write> writes) {}
+public record LogEntry(Timestamp timestamp, List<Write> writes) {
+    /** An entry has at least one write. */
+    public long getToken() {
+        return Keys.getToken(writes.getFirst().key());
+    }
+
+    public boolean isIn(LogInterval interval) {
+        return interval.contains(getToken(), timestamp.micros());
+    }
+}

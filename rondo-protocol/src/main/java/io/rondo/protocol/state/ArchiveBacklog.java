@@ -4,6 +4,7 @@ import io.rondo.protocol.host.Event;
 import io.rondo.protocol.host.Observer;
 import io.rondo.protocol.ring.ArchiveConfig;
 import io.rondo.protocol.ring.Ring;
+import io.rondo.protocol.txn.Bound;
 import io.rondo.protocol.txn.LogInterval;
 import java.util.ArrayList;
 import java.util.List;
@@ -65,11 +66,11 @@ public final class ArchiveBacklog {
     /** The unsealed intervals of the range {@code rangeIndex} whose outcomes are final. */
     public List<LogInterval> listFinalIntervals(int rangeIndex) {
         RangeState range = indexes.rangesByIndex[rangeIndex];
-        long watermarkMicros = range == null ? 0 : range.getWatermark().getLowestMicros();
+        Bound watermark = range == null ? Bound.ZERO : range.getWatermark();
         List<LogInterval> intervals = new ArrayList<>(0);
         for (LogInterval interval : getIntervals(rangeIndex)) {
             LogInterval finalPart =
-                    interval.toMicros() == UnsealedOutcomes.OPEN_END ? interval.withEnd(watermarkMicros) : interval;
+                    interval.toMicros() == UnsealedOutcomes.OPEN_END ? interval.withEnd(watermark) : interval;
             if (!finalPart.isEmpty()) {
                 intervals.add(finalPart);
             }
@@ -80,15 +81,15 @@ public final class ArchiveBacklog {
     /** Releases the outcomes of {@code sealed}, which the archive or this node's spool has. */
     public void removeInterval(LogInterval sealed) {
         RangeState range = indexes.rangesByIndex[sealed.range()];
-        long watermarkMicros = range == null ? 0 : range.getWatermark().getLowestMicros();
+        Bound watermark = range == null ? Bound.ZERO : range.getWatermark();
         saveIntervals(sealed.range(), getIntervals(sealed.range()).stream().flatMap(interval -> {
-            LogInterval before = interval.selectBelow(sealed.fromMicros());
+            LogInterval before = interval.selectBelow(sealed.from());
             boolean wouldCloseEarly = interval.toMicros() == UnsealedOutcomes.OPEN_END
                     && !before.isEmpty()
-                    && before.toMicros() > watermarkMicros;
+                    && !watermark.covers(sealed.from());
             return wouldCloseEarly || !interval.hasSameLog(sealed)
                     ? Stream.of(interval)
-                    : Stream.of(before, interval.selectFrom(sealed.toMicros()));
+                    : Stream.of(before, interval.selectFrom(sealed.to()));
         }));
     }
 
@@ -97,8 +98,8 @@ public final class ArchiveBacklog {
         unsealed.outcomesByRange.forEach((range, outcomes) -> {
             if (outcomes.getOldestPosition() < limitPosition) {
                 observer.countEvent(Event.UNSEALED_OUTCOMES_DISCARDED);
-                long boundMicros = outcomes.findBoundOfRecordsBelow(limitPosition);
-                saveIntervals(range, outcomes.getIntervals().stream().map(each -> each.selectFrom(boundMicros)));
+                Bound bound = Bound.of(outcomes.findBoundOfRecordsBelow(limitPosition));
+                saveIntervals(range, outcomes.getIntervals().stream().map(each -> each.selectFrom(bound)));
             } else if (!outcomes.getIntervals().isEmpty()) {
                 records.appendUnsealed(range);
             }
@@ -116,17 +117,17 @@ public final class ArchiveBacklog {
 
     /** Precedes the drop of {@code range}, and its recovery with data loss. */
     void closeInterval(RangeState range) {
-        skipOutcomes(range, UnsealedOutcomes.OPEN_END);
+        skipOutcomes(range, Bound.of(UnsealedOutcomes.OPEN_END));
     }
 
-    /** Notes that {@code range} may never journal the outcomes from its completeness up to {@code endMicros}. */
-    void skipOutcomes(RangeState range, long endMicros) {
-        long completeMicros = Math.min(range.getComplete().getLowestMicros(), endMicros);
+    /** Notes that {@code range} may never journal the outcomes from its completeness up to {@code end}. */
+    void skipOutcomes(RangeState range, Bound end) {
+        Bound complete = Bound.min(range.getComplete(), end);
         saveIntervals(
                 range.index,
                 getIntervals(range.index).stream()
                         .flatMap(interval -> interval.toMicros() == UnsealedOutcomes.OPEN_END
-                                ? Stream.of(interval.withEnd(completeMicros), interval.selectFrom(endMicros))
+                                ? Stream.of(interval.withEnd(complete), interval.selectFrom(end))
                                 : Stream.of(interval)));
     }
 

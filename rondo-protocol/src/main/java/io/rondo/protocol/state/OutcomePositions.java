@@ -1,5 +1,6 @@
 package io.rondo.protocol.state;
 
+import io.rondo.protocol.txn.Bound;
 import io.rondo.protocol.txn.LogInterval;
 import it.unimi.dsi.fastutil.longs.LongList;
 
@@ -13,6 +14,6 @@ public record OutcomePositions(LogInterval interval, LongList timestampsMicros, 
                 endMicros = Math.min(endMicros, timestampsMicros.getLong(index));
             }
         }
-        return interval.withEnd(endMicros);
+        return interval.selectBelow(Bound.of(endMicros));
     }
 }

@@ -561,7 +561,7 @@ public final class ReplicaState {
                     ? List.of()
                     : findUnapplied(range, entry -> entry.isEvictable(watermark.getMicros(entry.token.token)));
             if (!isCurrent) {
-                archiveBacklog.skipOutcomes(range, watermark.getHighestMicros());
+                archiveBacklog.skipOutcomes(range, watermark);
             }
             indexes.evictBelow(range, watermark);
             range.lastEvictionMicros = scheduler.getNowMicros();

@@ -1,5 +1,6 @@
 package io.rondo.protocol.state;
 
+import io.rondo.protocol.txn.Bound;
 import io.rondo.protocol.txn.LogInterval;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
@@ -16,6 +17,7 @@ final class UnsealedOutcomes {
     /** The evicted transactions of {@link #intervals}, in any order. One may occur twice. */
     private final LongArrayList timestampsMicros = new LongArrayList();
 
+    private final LongArrayList tokens = new LongArrayList();
     private final LongArrayList positions = new LongArrayList();
 
     /** None is empty, and only the last can be open. */
@@ -28,7 +30,7 @@ final class UnsealedOutcomes {
     OutcomePositions selectPositions(LogInterval interval) {
         OutcomePositions selected = new OutcomePositions(interval, new LongArrayList(), new LongArrayList());
         for (int index = 0; index < positions.size(); index++) {
-            if (interval.contains(timestampsMicros.getLong(index))) {
+            if (interval.contains(tokens.getLong(index), timestampsMicros.getLong(index))) {
                 selected.timestampsMicros().add(timestampsMicros.getLong(index));
                 selected.positions().add(positions.getLong(index));
             }
@@ -65,10 +67,10 @@ final class UnsealedOutcomes {
 
     /** Takes over the transactions that the watermark of {@code range} is about to evict. */
     void addEvicted(RangeState range) {
-        long fromMicros = !hasRecord ? 0 : isOpen() ? intervals.getLast().fromMicros() : OPEN_END;
+        Bound from = !hasRecord ? Bound.ZERO : isOpen() ? intervals.getLast().from() : Bound.of(OPEN_END);
         range.applied.forEachOutcome((token, micros, position) -> {
-            if (fromMicros <= micros && micros < range.getWatermarkMicros(token)) {
-                addOutcome(micros, position);
+            if (from.getMicros(token) <= micros && micros < range.getWatermarkMicros(token)) {
+                addOutcome(token, micros, position);
             }
         });
     }
@@ -80,16 +82,17 @@ final class UnsealedOutcomes {
         removeUncoveredOutcomes();
         for (LogInterval interval : intervals) {
             if (range != null && interval.toMicros() != OPEN_END) {
-                range.applied.forEachOutcome((_, micros, position) -> {
-                    if (interval.contains(micros)) {
-                        addOutcome(micros, position);
+                range.applied.forEachOutcome((token, micros, position) -> {
+                    if (interval.contains(token, micros)) {
+                        addOutcome(token, micros, position);
                     }
                 });
             }
         }
     }
 
-    private void addOutcome(long micros, long position) {
+    private void addOutcome(long token, long micros, long position) {
+        tokens.add(token);
         timestampsMicros.add(micros);
         positions.add(position);
         oldestPosition = Math.min(oldestPosition, position);
@@ -99,21 +102,24 @@ final class UnsealedOutcomes {
         int count = 0;
         oldestPosition = ReplicaState.NO_POSITION;
         for (int index = 0; index < positions.size(); index++) {
-            if (isCovered(timestampsMicros.getLong(index))) {
+            if (isCovered(tokens.getLong(index), timestampsMicros.getLong(index))) {
                 oldestPosition = Math.min(oldestPosition, positions.getLong(index));
                 timestampsMicros.set(count, timestampsMicros.getLong(index));
+                tokens.set(count, tokens.getLong(index));
                 positions.set(count++, positions.getLong(index));
             }
         }
         timestampsMicros.size(count);
+        tokens.size(count);
         positions.size(count);
         timestampsMicros.trim(2 * count);
+        tokens.trim(2 * count);
         positions.trim(2 * count);
     }
 
-    private boolean isCovered(long micros) {
+    private boolean isCovered(long token, long micros) {
         for (int index = 0; index < intervals.size(); index++) {
-            if (intervals.get(index).contains(micros)) {
+            if (intervals.get(index).contains(token, micros)) {
                 return true;
             }
         }

@@ -4,6 +4,7 @@ import java.util.Collections;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.LongBinaryOperator;
 
 /**
  * A timestamp for each token of a range: {@code micros}, unless the token is an exception. Each rule about completeness or
@@ -37,10 +38,19 @@ public record Bound(long micros, SortedMap<Long, Long> exceptions) {
         if (second.covers(first)) {
             return second;
         }
+        return combine(first, second, Math::max);
+    }
+
+    /** The lower timestamp of each token. */
+    public static Bound min(Bound first, Bound second) {
+        return second.covers(first) ? first : combine(first, second, Math::min);
+    }
+
+    private static Bound combine(Bound first, Bound second, LongBinaryOperator operator) {
         Map<Long, Long> microsByToken = new TreeMap<>(first.exceptions);
         microsByToken.putAll(second.exceptions);
-        microsByToken.replaceAll((token, _) -> Math.max(first.getMicros(token), second.getMicros(token)));
-        return of(Math.max(first.micros, second.micros), microsByToken);
+        microsByToken.replaceAll((token, _) -> operator.applyAsLong(first.getMicros(token), second.getMicros(token)));
+        return of(operator.applyAsLong(first.micros, second.micros), microsByToken);
     }
 
     @SuppressWarnings("ReferenceEquality") // Saves two virtual calls in every request.

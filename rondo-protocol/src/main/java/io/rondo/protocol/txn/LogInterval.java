@@ -2,52 +2,118 @@ package io.rondo.protocol.txn;
 
 import io.rondo.protocol.bytes.ByteReader;
 import io.rondo.protocol.bytes.ByteWriter;
+import io.rondo.protocol.codec.TxnCodec;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * The transactions of a range whose commit timestamps are at or above {@code fromMicros} and below {@code toMicros}.
+ * The outcomes of a range whose commit timestamps are at or above {@code from} and below {@code to}. The bounds hold token by token: while a token is
+ * stuck, the others advance, and its outcomes of that time follow in a later interval, perhaps from another replica.
  *
  * @param lossEpoch the epoch of the range's last recovery with data loss, or 0. Intervals of different epochs never join.
+ * @param to raised to {@code from} where it is lower
  */
-public record LogInterval(int range, int lossEpoch, long fromMicros, long toMicros) {
+public record LogInterval(int range, int lossEpoch, Bound from, Bound to) {
     public static final Comparator<LogInterval> ORDER = Comparator.comparingInt(LogInterval::range)
             .thenComparingInt(LogInterval::lossEpoch)
             .thenComparingLong(LogInterval::fromMicros)
             .thenComparingLong(LogInterval::toMicros);
 
+    /** The {@code part} of the interval of {@code source} that the preceding links of a chain lack. */
+    public record Link<T>(T source, LogInterval part) {}
+
+    public LogInterval {
+        to = Bound.max(to, from);
+    }
+
+    public LogInterval(int range, int lossEpoch, long fromMicros, long toMicros) {
+        this(range, lossEpoch, Bound.of(fromMicros), Bound.of(toMicros));
+    }
+
     public static LogInterval readFrom(ByteReader buffer) {
         int range = buffer.readVarint();
         int lossEpoch = buffer.readVarint();
-        long fromMicros = buffer.readLong();
-        return new LogInterval(range, lossEpoch, fromMicros, fromMicros + buffer.readVarlong());
+        Bound from = TxnCodec.readBound(buffer);
+        return new LogInterval(
+                range, lossEpoch, from, TxnCodec.readExceptions(buffer, from.micros() + buffer.readVarlong()));
     }
 
-    /** The union of {@code intervals}, in {@link #ORDER}. */
+    /** The longest chains of {@code intervals}, in {@link #ORDER}. */
     public static List<LogInterval> joinAll(Stream<LogInterval> intervals) {
+        ArrayDeque<LogInterval> remaining = intervals.sorted(ORDER).collect(Collectors.toCollection(ArrayDeque::new));
         List<LogInterval> joined = new ArrayList<>();
-        intervals.sorted(ORDER).forEachOrdered(interval -> {
-            boolean isJoined = !joined.isEmpty()
-                    && joined.getLast().hasSameLog(interval)
-                    && interval.fromMicros <= joined.getLast().toMicros;
-            LogInterval previous = isJoined ? joined.removeLast() : interval;
-            joined.add(previous.toMicros >= interval.toMicros ? previous : previous.withEnd(interval.toMicros));
-        });
+        while (!remaining.isEmpty()) {
+            LogInterval first = remaining.remove();
+            List<Link<LogInterval>> chain = first.removeChain(remaining, Function.identity());
+            joined.add(chain.isEmpty() ? first : first.withEnd(chain.getLast().part().to));
+        }
         return joined;
     }
 
+    /** The adjacent parts of {@code sources} that cover this interval from its start, up to its end or the first gap. */
+    public <T> List<Link<T>> selectChain(Collection<T> sources, Function<T, LogInterval> intervalGetter) {
+        ArrayDeque<T> candidates = sources.stream()
+                .filter(source -> hasSameLog(intervalGetter.apply(source)))
+                .sorted(Comparator.comparing(intervalGetter, ORDER))
+                .collect(Collectors.toCollection(ArrayDeque::new));
+        return withEnd(from).removeChain(candidates, intervalGetter).stream()
+                .map(link -> new Link<>(link.source(), link.part().selectBelow(to)))
+                .filter(link -> !link.part().isEmpty())
+                .toList();
+    }
+
+    /** Removes the sorted {@code candidates} that continue or repeat this interval. */
+    private <T> List<Link<T>> removeChain(ArrayDeque<T> candidates, Function<T, LogInterval> intervalGetter) {
+        List<Link<T>> chain = new ArrayList<>();
+        // Bounds are only partially ordered, so a later candidate can be the predecessor of these.
+        List<T> deferred = new ArrayList<>();
+        Bound reached = to;
+        while (!candidates.isEmpty()) {
+            LogInterval interval = intervalGetter.apply(candidates.element());
+            if (!hasSameLog(interval) || interval.fromMicros() > reached.getLowestMicros()) {
+                break;
+            }
+            T candidate = candidates.remove();
+            if (!reached.covers(interval.from)) {
+                deferred.add(candidate);
+            } else if (!reached.covers(interval.to)) {
+                chain.add(new Link<>(candidate, interval.selectFrom(reached)));
+                reached = chain.getLast().part().to;
+                deferred.reversed().forEach(candidates::addFirst);
+                deferred.clear();
+            }
+        }
+        deferred.reversed().forEach(candidates::addFirst);
+        return chain;
+    }
+
     public void writeTo(ByteWriter buffer) {
-        buffer.writeVarint(range).writeVarint(lossEpoch).writeLong(fromMicros).writeVarint(toMicros - fromMicros);
+        TxnCodec.writeBound(buffer.writeVarint(range).writeVarint(lossEpoch), from);
+        TxnCodec.writeExceptions(buffer.writeVarint(to.micros() - from.micros()), to);
+    }
+
+    /** The lowest start of a token. */
+    public long fromMicros() {
+        return from.getLowestMicros();
+    }
+
+    /** The highest end of a token. */
+    public long toMicros() {
+        return to.getHighestMicros();
     }
 
     public boolean isEmpty() {
-        return toMicros <= fromMicros;
+        return from.covers(to);
     }
 
-    public boolean contains(long micros) {
-        return fromMicros <= micros && micros < toMicros;
+    public boolean contains(long token, long micros) {
+        return from.getMicros(token) <= micros && micros < to.getMicros(token);
     }
 
     /** Whether {@code other} is of the same range and loss epoch, so that equal timestamps mean equal transactions. */
@@ -55,17 +121,22 @@ public record LogInterval(int range, int lossEpoch, long fromMicros, long toMicr
         return range == other.range && lossEpoch == other.lossEpoch;
     }
 
-    /** The part at or above {@code micros}, which may be empty. */
-    public LogInterval selectFrom(long micros) {
-        return new LogInterval(range, lossEpoch, Math.max(fromMicros, micros), toMicros);
+    /** The timestamps that this interval has for every token, which may be none. */
+    public LogInterval selectCommonPart() {
+        return new LogInterval(range, lossEpoch, from.getHighestMicros(), to.getLowestMicros());
     }
 
-    /** The part below {@code micros}, which may be empty. */
-    public LogInterval selectBelow(long micros) {
-        return withEnd(Math.min(toMicros, micros));
+    /** The part at or above {@code bound}, which may be empty. */
+    public LogInterval selectFrom(Bound bound) {
+        return new LogInterval(range, lossEpoch, Bound.max(from, bound), to);
     }
 
-    public LogInterval withEnd(long micros) {
-        return new LogInterval(range, lossEpoch, fromMicros, micros);
+    /** The part below {@code bound}, which may be empty. */
+    public LogInterval selectBelow(Bound bound) {
+        return withEnd(Bound.min(to, bound));
+    }
+
+    public LogInterval withEnd(Bound bound) {
+        return new LogInterval(range, lossEpoch, from, bound);
     }
 }

@@ -116,7 +116,7 @@ final class BaseWriter {
                                     ? Stream.concat(chunk.rows().stream(), extraRows.stream())
                                             .toList()
                                     : chunk.rows());
-                    writer.addExtent(chunk.interval().withEnd(chunk.interval().fromMicros()), contents);
+                    writer.addExtent(chunk.interval().withEnd(chunk.interval().from()), contents);
                     byteCount += contents.length;
                     Thread.sleep(Duration.of(
                             throttle.reserve(contents.length, CopyPriority.MOVE, EventLoop.getMonotonicMicros()),

@@ -12,9 +12,9 @@ import io.rondo.server.backup.BlockingCalls;
 import java.io.IOException;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
-import java.util.SortedMap;
-import java.util.TreeMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
@@ -65,7 +65,7 @@ final class LogWriter {
 
     /** Takes one batch from each loop, because a second would repeat the intervals of the first. */
     private void sealSegment(BitSet pendingLoops) throws IOException {
-        SortedMap<LogInterval, byte[]> contentsByInterval = new TreeMap<>(LogInterval.ORDER);
+        Map<LogInterval, byte[]> contentsByInterval = new HashMap<>();
         long byteCount = 0;
         for (int count = 0; count < loopCount && byteCount < TARGET_SEGMENT_BYTES; count++) {
             nextLoopIndex = (nextLoopIndex + 1) % loopCount;

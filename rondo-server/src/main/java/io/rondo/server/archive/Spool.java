@@ -1,5 +1,7 @@
 package io.rondo.server.archive;
 
+import static java.util.Objects.requireNonNull;
+
 import io.rondo.archive.format.Archive;
 import io.rondo.archive.format.ClockSample;
 import io.rondo.archive.format.ObjectIndex;
@@ -16,7 +18,6 @@ import java.security.SecureRandom;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
-import java.util.SortedMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
@@ -58,12 +59,14 @@ final class Spool {
         return byteCount.get();
     }
 
-    void addSegment(SortedMap<LogInterval, byte[]> contentsByInterval, ClockSample clockSample) throws IOException {
+    void addSegment(Map<LogInterval, byte[]> contentsByInterval, ClockSample clockSample) throws IOException {
         String key = new SegmentKey(stream, nextSequence, nextSequence).toString();
         Path temporaryFile = directory.resolve(TEMPORARY_FILE);
         try (ObjectWriter writer = new ObjectWriter(archive, temporaryFile)) {
-            for (Map.Entry<LogInterval, byte[]> extent : contentsByInterval.entrySet()) {
-                writer.addExtent(extent.getKey(), extent.getValue());
+            for (LogInterval interval : contentsByInterval.keySet().stream()
+                    .sorted(LogInterval.ORDER)
+                    .toList()) {
+                writer.addExtent(interval, requireNonNull(contentsByInterval.get(interval)));
             }
             writer.finishObject(key, List.of(clockSample));
         }

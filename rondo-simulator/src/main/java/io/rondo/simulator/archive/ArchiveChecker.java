@@ -41,7 +41,7 @@ final class ArchiveChecker {
     void addSlice(LogSlice slice) {
         slices.add(slice);
         int range = slice.interval().range();
-        endsMicros[range] = Math.max(endsMicros[range], slice.interval().toMicros());
+        endsMicros[range] = Math.max(endsMicros[range], slice.interval().to().getLowestMicros());
         cluster.countEvent(ArchiveEvent.OUTCOME_ARCHIVED, slice.entries().size());
     }
 
@@ -76,8 +76,8 @@ final class ArchiveChecker {
                 .toList();
         for (LogSlice slice : slices) {
             LogInterval interval = slice.interval();
-            List<String> expected = describeEntries(committed.get(interval.range()).stream()
-                    .filter(entry -> interval.contains(entry.timestamp().micros())));
+            List<String> expected =
+                    describeEntries(committed.get(interval.range()).stream().filter(entry -> entry.isIn(interval)));
             List<String> actual = describeEntries(slice.entries().stream());
             Invariant.ARCHIVE.require(actual.equals(expected), "%s has %s, expected %s", interval, actual, expected);
         }
@@ -117,18 +117,14 @@ final class ArchiveChecker {
     private LogSlice readLog(int range, long fromMicros) {
         List<LogEntry> entries = new ArrayList<>();
         long reachedMicros = fromMicros;
-        for (LogSlice slice : slices.stream()
-                .filter(each -> each.interval().range() == range)
-                .sorted(Comparator.comparing(LogSlice::interval, LogInterval.ORDER))
-                .toList()) {
-            if (slice.interval().contains(reachedMicros)) {
-                LogInterval remainder = slice.interval().selectFrom(reachedMicros);
-                slice.entries().stream()
-                        .filter(entry -> remainder.contains(entry.timestamp().micros()))
-                        .forEach(entries::add);
-                reachedMicros = remainder.toMicros();
-            }
+        for (LogInterval.Link<LogSlice> link :
+                new LogInterval(range, 0, fromMicros, Long.MAX_VALUE).selectChain(slices, LogSlice::interval)) {
+            link.source().entries().stream()
+                    .filter(entry -> entry.isIn(link.part()))
+                    .forEach(entries::add);
+            reachedMicros = link.part().to().getLowestMicros();
         }
+        entries.sort(Comparator.comparing(LogEntry::timestamp));
         return new LogSlice(new LogInterval(range, 0, fromMicros, reachedMicros), entries);
     }
 

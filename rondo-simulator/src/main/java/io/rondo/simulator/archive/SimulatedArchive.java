@@ -8,6 +8,7 @@ import io.rondo.protocol.archive.LogSlice;
 import io.rondo.protocol.host.Event;
 import io.rondo.protocol.ring.ArchiveConfig;
 import io.rondo.protocol.row.Row;
+import io.rondo.protocol.txn.LogInterval;
 import io.rondo.simulator.check.ProtocolChecker;
 import io.rondo.simulator.cluster.Cluster;
 import io.rondo.simulator.cluster.EngineLoop;
@@ -26,6 +27,7 @@ import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Does for each engine what a node's archiver does: it seals intervals into a spool that outlasts a crash, uploads them unless the store is down,
@@ -77,19 +79,24 @@ public final class SimulatedArchive {
      */
     public void checkAndStop() {
         hasOutages = false;
-        if (!waitUntil(() -> checker.findGap(startsMicros) == null)) {
+        if (!waitUntil(() -> findGap() == null)) {
             cluster.getServingProcesses().forEach(process -> formerNodeIds.remove(process.getNodeId()));
             formerNodeIds.addAll(cluster.getNodeIdsWithEvent(Event.UNSEALED_OUTCOMES_DISCARDED));
             Invariant.ARCHIVE.require(
                     2 * formerNodeIds.size() > environment.parameters().replicationFactor(),
                     "the archive lacks the start of %s, although only the nodes %s have lost outcomes",
-                    checker.findGap(startsMicros),
+                    findGap(),
                     formerNodeIds);
             cluster.countEvent(Invariant.ARCHIVE, 1);
         }
         checker.checkContents();
         archiveEpoch = ArchiveConfig.NO_EPOCH;
         cluster.getControlPlane().setArchive(cluster, null);
+    }
+
+    /** The first committed part of the log that the archive lacks, or null. */
+    public @Nullable LogInterval findGap() {
+        return checker.findGap(startsMicros);
     }
 
     /** The conditions are too expensive to evaluate after every task. */

@@ -98,7 +98,14 @@ public final class StaticRing implements ControlPlane {
     public void publish(int range, Placement placement) {
         List<Placement> placements = new ArrayList<>(topology.placements());
         placements.set(range, placement);
-        topology = new Topology(topology.epoch() + 1, topology.ranges(), List.copyOf(placements), topology.losses());
+        topology = new Topology(
+                topology.epoch() + 1,
+                topology.ranges(),
+                List.copyOf(placements),
+                topology.losses(),
+                topology.clockGaps(),
+                topology.featureLevel(),
+                topology.archive());
     }
 
     /** Creates the epoch of {@code loss}, in which {@code survivorId} alone has its ranges. No node knows it yet. */

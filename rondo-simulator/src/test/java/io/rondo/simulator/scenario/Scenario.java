@@ -17,6 +17,7 @@ import io.rondo.protocol.ring.Placement;
 import io.rondo.protocol.ring.Ranges;
 import io.rondo.protocol.ring.Topology;
 import io.rondo.protocol.row.Span;
+import io.rondo.simulator.archive.SimulatedArchive;
 import io.rondo.simulator.check.ProtocolChecker;
 import io.rondo.simulator.cluster.Cluster;
 import io.rondo.simulator.cluster.EngineLoop;
@@ -312,6 +313,12 @@ final class Scenario {
     /** Gives the newest topology to {@code nodeIds}. */
     void deliverTopology(int... nodeIds) {
         IntStream.of(nodeIds).forEach(nodeId -> ring.install(getMachine(nodeId), ring.getTopology()));
+    }
+
+    SimulatedArchive startArchive() {
+        SimulatedArchive archive = new SimulatedArchive(cluster, checker);
+        archive.start();
+        return archive;
     }
 
     // Inspection
