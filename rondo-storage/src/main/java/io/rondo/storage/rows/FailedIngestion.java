@@ -5,6 +5,7 @@ import io.rondo.storage.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
@@ -37,8 +38,10 @@ final class FailedIngestion {
         List<Path> markedFiles = new ArrayList<>();
         for (Path file : files) {
             markedFiles.add(Path.of(file + MARK + highestFileNumber));
-            DurableFiles.move(file, markedFiles.getLast());
+            Files.move(file, markedFiles.getLast(), StandardCopyOption.ATOMIC_MOVE);
         }
+        // RocksDB has synced each file when it finished it, and all are in one directory.
+        DurableFiles.syncParent(markedFiles.getFirst());
         return markedFiles;
     }
 
