@@ -25,6 +25,7 @@ import io.rondo.protocol.txn.AppliedDigest;
 import io.rondo.protocol.txn.Bound;
 import io.rondo.protocol.txn.TxnRef;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -44,10 +45,8 @@ public final class BarrierRounds {
 
     private static final class Schedule {
         long nextRequestMicros = Long.MIN_VALUE;
-        long dueMicros = NOT_DUE;
         long previousHighestMicros;
         long highestFenceMicros;
-        boolean needsList;
 
         @Nullable
         Round round;
@@ -92,6 +91,13 @@ public final class BarrierRounds {
     private final Watermarks watermarks;
     private final Completion completion;
     private final Schedule[] schedules;
+
+    /** By range, the time of the next barrier. Every maintenance tick reads these, so they lie side by side. */
+    private final long[] dueMicros;
+
+    /** The ranges whose next barrier must not use a digest. */
+    private final BitSet rangesNeedingList = new BitSet();
+
     private long nextRequestMicros = Long.MIN_VALUE;
 
     public BarrierRounds(
@@ -123,11 +129,12 @@ public final class BarrierRounds {
         this.completion = completion;
         this.schedules = new Schedule[ring.getRanges().getCount()];
         Arrays.setAll(schedules, _ -> new Schedule());
+        this.dueMicros = new long[schedules.length];
+        Arrays.fill(dueMicros, NOT_DUE);
     }
 
     /** Starts a barrier if one is due, and returns whether {@code range} needs any. */
     public boolean startIfDue(RangeState range, long nowMicros) {
-        Schedule schedule = schedules[range.getIndex()];
         boolean isUndrained = range.getDrainedEpoch() < ring.getPlacementEpoch(range.getIndex());
         boolean hasTransactions =
                 range.getHighestMicros() >= Math.max(1, range.getWatermark().micros())
@@ -136,16 +143,17 @@ public final class BarrierRounds {
         // The archive can restore a time only once the watermarks of idle ranges have passed it too.
         boolean isArchived = ring.getArchiveEpoch() != ArchiveConfig.NO_EPOCH
                 && range.getWatermark().micros() < state.getCurrentMicros(range);
-        if (!range.isCurrent() || !(isUndrained || hasTransactions || isArchived || schedule.needsList)) {
-            schedule.dueMicros = NOT_DUE;
+        if (!range.isCurrent()
+                || !(isUndrained || hasTransactions || isArchived || rangesNeedingList.get(range.getIndex()))) {
+            dueMicros[range.getIndex()] = NOT_DUE;
             return false;
         }
-        if (schedule.dueMicros == NOT_DUE) {
-            schedule.dueMicros = nowMicros + chooseDelayMicros(range, isUndrained);
-        } else if (nowMicros >= schedule.dueMicros) {
-            schedule.dueMicros = NOT_DUE;
+        if (dueMicros[range.getIndex()] == NOT_DUE) {
+            dueMicros[range.getIndex()] = nowMicros + chooseDelayMicros(range, isUndrained);
+        } else if (nowMicros >= dueMicros[range.getIndex()]) {
+            dueMicros[range.getIndex()] = NOT_DUE;
             if (handshake.isVoter(range)) {
-                startRound(range, schedule, 0);
+                startRound(range, schedules[range.getIndex()], 0);
             }
         }
         return true;
@@ -167,7 +175,7 @@ public final class BarrierRounds {
 
     /** Postpones this replica's next barrier, after a change of placement. */
     public void reschedule(int range) {
-        schedules[range].dueMicros = NOT_DUE;
+        dueMicros[range] = NOT_DUE;
     }
 
     public void onBarrier(Address sender, RangeState range, Barrier barrier) {
@@ -192,7 +200,7 @@ public final class BarrierRounds {
 
     /** Only a replica that is complete up to the start of {@code digest} uses the result. Without a current majority, far more is unevicted. */
     private static List<TxnRef> omitSettled(List<TxnRef> witnessed, @Nullable AppliedDigest digest) {
-        return digest == null
+        return digest == null || witnessed.isEmpty()
                 ? witnessed
                 : witnessed.stream()
                         .filter(ref -> ref.id().micros() >= digest.fromMicros())
@@ -227,15 +235,14 @@ public final class BarrierRounds {
     public void onResult(RangeState range, BarrierResult result) {
         watermarks.adopt(range, result.watermark());
 
-        Schedule schedule = schedules[range.getIndex()];
         if (result.scope().digest() == null
                 || matchesDigest(range, result.scope(), result.bound().micros())) {
-            schedule.dueMicros = NOT_DUE;
+            dueMicros[range.getIndex()] = NOT_DUE;
             completion.onResult(range, result);
         } else {
             observer.countEvent(Event.BARRIER_DIGEST_DIFFERED);
-            schedule.dueMicros = scheduler.getNowMicros();
-            schedule.needsList = true;
+            dueMicros[range.getIndex()] = scheduler.getNowMicros();
+            rangesNeedingList.set(range.getIndex());
         }
     }
 
@@ -274,7 +281,7 @@ public final class BarrierRounds {
     }
 
     private int getRank(RangeState range, NodeSet voters) {
-        return voters.stream().anyMatch(failureDetector::isRelayed)
+        return voters.containsAny(failureDetector::isRelayed)
                 ? voters.size()
                 : Math.floorMod(voters.indexOf(self.getNodeId()) + range.getIndex(), voters.size());
     }
@@ -294,8 +301,8 @@ public final class BarrierRounds {
             micros = Math.max(micros, range.getHighestMicros() + 1);
         }
         schedule.previousHighestMicros = range.getHighestMicros();
-        AppliedDigest digest = schedule.needsList ? null : createDigest(range, micros);
-        schedule.needsList = false;
+        AppliedDigest digest = rangesNeedingList.get(range.getIndex()) ? null : createDigest(range, micros);
+        rangesNeedingList.clear(range.getIndex());
         Barrier barrier = new Barrier(
                 new BarrierScope(range.getIndex(), ring.getPlacementEpoch(range.getIndex()), digest), micros);
         schedule.round = new Round(barrier, shards, range.getFenceMicros());

@@ -80,7 +80,7 @@ public final class DecisionSource {
         boolean hasApplied = false;
         for (long token : tokens) {
             RangeState range = state.findRangeOfToken(token);
-            AppliedTxn applied = range == null ? null : range.findApplied(id, token);
+            AppliedTxn applied = range != null && state.hasApplied(id, token) ? range.findApplied(id, token) : null;
             if (range != null && applied != null) {
                 sendApplied(receiver, range, List.of(applied));
                 hasApplied = true;

@@ -18,10 +18,9 @@ import io.rondo.protocol.state.RangeState;
 import io.rondo.protocol.state.ReplicaState;
 import io.rondo.protocol.txn.Bound;
 import io.rondo.protocol.txn.TxnRef;
-import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -33,42 +32,16 @@ public final class Watermarks {
     /** How long after its last message a replica counts as copying, in request timeouts. */
     private static final int COPY_LEASE_IN_TIMEOUTS = 10;
 
-    private record Report(Bound complete, long exceptedMicros) {
-        static final Report NONE = new Report(Bound.ZERO, 0);
-
-        /**
-         * Whether the replica counts toward {@code watermark}. Being complete up to it would be safe. But two watermarks
-         * with different exceptions could then each leave out a replica that the other needs, and no replica might have
-         * both. So a replica counts only for watermarks that are ordered with all for which it has counted.
-         */
-        boolean supports(Bound watermark) {
-            return watermark.hasExceptions()
-                    ? watermark.equals(complete)
-                    : watermark.micros() >= exceptedMicros && complete.covers(watermark);
-        }
-    }
-
     private static final class Reports {
-        final Int2ObjectMap<Report> reportsByNode = new Int2ObjectArrayMap<>(4);
+        ProgressReports progress = new ProgressReports();
+
         /** What a majority had reached at {@code laggingSinceMicros}, while another replica had not. */
         Bound majority = Bound.ZERO;
 
         long laggingSinceMicros;
-        long nextResendMicros;
+
         /** Until then, a replica that the history cannot serve is copying a snapshot. */
         long copyLeaseEndMicros;
-
-        Report get(int nodeId) {
-            return reportsByNode.getOrDefault(nodeId, Report.NONE);
-        }
-
-        int getMask(Shards shards, Predicate<Report> filter) {
-            int mask = 0;
-            for (int index = 0; index < shards.voters().size(); index++) {
-                mask |= filter.test(get(shards.voters().get(index))) ? 1 << index : 0;
-            }
-            return mask;
-        }
     }
 
     private final Identity self;
@@ -80,6 +53,9 @@ public final class Watermarks {
     private final Observer observer;
     private final ReplicaState state;
     private final @Nullable Reports[] reportsByRange;
+
+    /** By range. Every maintenance tick reads these, so they lie side by side. */
+    private final long[] nextResendMicros;
 
     public Watermarks(
             Identity self,
@@ -99,6 +75,7 @@ public final class Watermarks {
         this.observer = observer;
         this.state = state;
         this.reportsByRange = new Reports[ring.getRanges().getCount()];
+        this.nextResendMicros = new long[reportsByRange.length];
     }
 
     public void reportToAll(RangeState range) {
@@ -112,8 +89,8 @@ public final class Watermarks {
 
     public void onProgress(Address sender, RangeState range, Progress progress) {
         Reports reports = getReports(range);
-        if (progress.complete().covers(reports.get(sender.nodeId()).complete())) {
-            reports.reportsByNode.put(sender.nodeId(), new Report(progress.complete(), progress.exceptedMicros()));
+        if (progress.complete().covers(reports.progress.getComplete(sender.nodeId()))) {
+            reports.progress.putReport(sender.nodeId(), progress.complete(), progress.exceptedMicros());
         }
         if (progress.complete().getLowestMicros() < range.getHistory().getFloorMicros()) {
             retainHistory(range.getIndex());
@@ -131,7 +108,9 @@ public final class Watermarks {
         Predicate<Bound> isReached = complete -> Math.min(complete.micros(), complete.getMicros(token)) >= micros;
         Shards shards = ring.getShards(range.getIndex());
         return isReached.test(range.getComplete())
-                && shards.hasMajority(getReports(range).getMask(shards, report -> isReached.test(report.complete())));
+                && shards.hasMajority(getMask(
+                        shards,
+                        nodeId -> isReached.test(getReports(range).progress.getComplete(nodeId))));
     }
 
     public void onEviction(RangeState range, Eviction eviction) {
@@ -157,21 +136,22 @@ public final class Watermarks {
 
     /** Reminds replicas that are behind the watermark, so that they catch up on an idle range too, and evict meanwhile. */
     public void resendProgressIfDue(RangeState range, long nowMicros) {
-        Reports reports = getReports(range);
-        if (nowMicros < reports.nextResendMicros) {
+        if (nowMicros < nextResendMicros[range.getIndex()]) {
             return;
         }
         if (!range.isCurrent()) {
-            requestWatermarkAsLearner(range, reports, nowMicros);
+            requestWatermarkAsLearner(range, nowMicros);
             return;
         }
-        reports.nextResendMicros = nowMicros + settings.barrierIntervalMicros();
+        Reports reports = getReports(range);
+        nextResendMicros[range.getIndex()] = nowMicros + settings.barrierIntervalMicros();
         advance(range, reports);
         if (range.getHistory().getOldestPosition() != ReplicaState.NO_POSITION) {
             trimHistory(range); // The replica that needed it may have left.
         }
         Shards shards = ring.getShards(range.getIndex());
-        int behindMask = reports.getMask(shards, report -> !report.complete().covers(range.getWatermark()));
+        int behindMask =
+                getMask(shards, nodeId -> !reports.progress.getComplete(nodeId).covers(range.getWatermark()));
         int receiverMask = behindMask == 0 ? 0 : behindMask & failureDetector.getLiveMask(shards);
         if (receiverMask != 0) {
             outbox.sendToVoters(shards, receiverMask, createProgress(range, true));
@@ -183,10 +163,10 @@ public final class Watermarks {
     }
 
     /** No barrier reaches a learner, but it keeps the outcomes that it coordinates, and its copy may wait for a long time. */
-    private void requestWatermarkAsLearner(RangeState range, Reports reports, long nowMicros) {
+    private void requestWatermarkAsLearner(RangeState range, long nowMicros) {
         Shards shards = ring.getShards(range.getIndex());
         if (range.getTxnCount() > 0 && !shards.voters().contains(self.getNodeId())) {
-            reports.nextResendMicros = nowMicros + settings.barrierIntervalMicros();
+            nextResendMicros[range.getIndex()] = nowMicros + settings.barrierIntervalMicros();
             outbox.sendToVoters(shards, failureDetector.getLiveMask(shards), createProgress(range, true));
         }
     }
@@ -195,7 +175,7 @@ public final class Watermarks {
     public void onPlacementChange(int range, Placement placement) {
         Reports reports = reportsByRange[range];
         if (reports != null) {
-            reports.reportsByNode.int2ObjectEntrySet().removeIf(entry -> !placement.isHolder(entry.getIntKey()));
+            reports.progress = reports.progress.selectReports(placement::isHolder);
         }
     }
 
@@ -203,8 +183,8 @@ public final class Watermarks {
         Shards shards = ring.getShards(range.getIndex());
         Bound majority = Bound.ZERO;
         for (int index = 0; index < shards.voters().size(); index++) {
-            Bound candidate = reports.get(shards.voters().get(index)).complete();
-            int mask = reports.getMask(shards, report -> report.supports(candidate));
+            Bound candidate = reports.progress.getComplete(shards.voters().get(index));
+            int mask = getMask(shards, nodeId -> reports.progress.supportsWatermark(nodeId, candidate));
             if (mask == shards.getFullMask()) {
                 adopt(range, candidate);
             }
@@ -219,9 +199,18 @@ public final class Watermarks {
             adopt(range, reports.majority);
         }
         if (range.getWatermark().covers(reports.majority)) {
-            reports.majority = majority;
+            // A bound that the watermark covers has no effect, and would only occupy the garbage collector.
+            reports.majority = range.getWatermark().covers(majority) ? Bound.ZERO : majority;
             reports.laggingSinceMicros = nowMicros;
         }
+    }
+
+    private static int getMask(Shards shards, IntPredicate nodeFilter) {
+        int mask = 0;
+        for (int index = 0; index < shards.voters().size(); index++) {
+            mask |= nodeFilter.test(shards.voters().get(index)) ? 1 << index : 0;
+        }
+        return mask;
     }
 
     private void trimHistory(RangeState range) {
@@ -243,7 +232,8 @@ public final class Watermarks {
         boolean isCopying = scheduler.getNowMicros() < getReports(range).copyLeaseEndMicros;
         long neededMicros = range.getHistory().getPinnedMicros();
         for (int index = 0; index < holders.size(); index++) {
-            long micros = getReports(range).get(holders.get(index)).complete().getLowestMicros();
+            long micros =
+                    getReports(range).progress.getComplete(holders.get(index)).getLowestMicros();
             if (holders.get(index) != self.getNodeId() && (micros == 0 || micros >= floorMicros || isCopying)) {
                 neededMicros = Math.min(neededMicros, Math.max(micros, floorMicros));
             }

@@ -2,6 +2,7 @@ package io.rondo.protocol.ring;
 
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.Arrays;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +42,15 @@ public final class NodeSet {
 
     public boolean contains(int nodeId) {
         return indexOf(nodeId) >= 0;
+    }
+
+    public boolean containsAny(IntPredicate nodeFilter) {
+        for (int nodeId : nodeIds) {
+            if (nodeFilter.test(nodeId)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     public IntStream stream() {

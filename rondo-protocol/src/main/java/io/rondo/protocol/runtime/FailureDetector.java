@@ -75,9 +75,8 @@ public final class FailureDetector {
     /** Whether two voters report to this engine that they do not reach each other. */
     public boolean isRelay(Shards shards) {
         NodeSet voters = shards.voters();
-        return voters.stream()
-                .anyMatch(first -> voters.stream()
-                        .anyMatch(second -> reportsSilence(first, second) && reportsSilence(second, first)));
+        return voters.containsAny(
+                first -> voters.containsAny(second -> reportsSilence(first, second) && reportsSilence(second, first)));
     }
 
     /** The suspected nodes that have been silent for more than {@code minSilenceMicros}, and for longer than their queue explains. */

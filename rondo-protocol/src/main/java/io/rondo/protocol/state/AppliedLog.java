@@ -41,6 +41,12 @@ final class AppliedLog {
     private static final int MIN_CAPACITY = 4 * FIELD_COUNT;
     private static final int ABSENT = -1;
 
+    /** An array of this length is reused however empty it is, because the garbage collector copies each new one. */
+    private static final int RETAINED_CAPACITY = 32 * FIELD_COUNT;
+
+    /** Most lookups are for a transaction that was just applied, so this much of the end is searched without the index. */
+    private static final int RECENT_LENGTH = 8 * FIELD_COUNT;
+
     private long[] fields = LongArrays.EMPTY_ARRAY;
     private int endOffset;
 
@@ -138,14 +144,30 @@ final class AppliedLog {
                 retainedOffset += FIELD_COUNT;
             }
         }
-        if (retainedOffset == 0 || fields.length > Math.max(MIN_CAPACITY, 4 * endOffset)) {
-            fields = Arrays.copyOf(fields, 2 * retainedOffset);
+        if (fields.length > RETAINED_CAPACITY && (retainedOffset == 0 || fields.length > 4 * endOffset)) {
+            fields = Arrays.copyOf(fields, Math.max(RETAINED_CAPACITY, 2 * retainedOffset));
         }
         endOffset = retainedOffset;
         slots = IntArrays.EMPTY_ARRAY;
     }
 
     private int findOffset(TxnId id, long token) {
+        int recentOffset = Math.max(0, endOffset - RECENT_LENGTH);
+        for (int offset = endOffset - FIELD_COUNT; offset >= recentOffset; offset -= FIELD_COUNT) {
+            if (isRecordOf(offset, token, id.origin(), id.sequence())) {
+                return offset;
+            }
+        }
+        return recentOffset == 0 ? ABSENT : searchIndex(id, token);
+    }
+
+    private boolean isRecordOf(int offset, long token, long origin, long sequence) {
+        return fields[offset + SEQUENCE] == sequence
+                && fields[offset + ORIGIN] == origin
+                && fields[offset + TOKEN] == token;
+    }
+
+    private int searchIndex(TxnId id, long token) {
 
         if (slots.length <= 2 * size()) {
             slots = new int[HashCommon.nextPowerOfTwo(3 * size() + 1)];
@@ -165,10 +187,7 @@ final class AppliedLog {
                 ;
                 slot = (slot + 1) & mask) {
             int offset = slots[slot] - 1;
-            if (offset == ABSENT
-                    || (fields[offset + SEQUENCE] == sequence
-                            && fields[offset + ORIGIN] == origin
-                            && fields[offset + TOKEN] == token)) {
+            if (offset == ABSENT || isRecordOf(offset, token, origin, sequence)) {
                 return slot;
             }
         }

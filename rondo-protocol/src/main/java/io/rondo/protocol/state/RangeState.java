@@ -57,10 +57,11 @@ public final class RangeState {
 
     private @Nullable TokenEntry lastEntry;
     private int entryCount;
+    // Valid only while one of them has exceptions. Otherwise the garbage collector would copy two objects for each
+    // barrier.
     private Bound complete = Bound.ZERO;
     private Bound watermark = Bound.ZERO;
 
-    // Derived from the two bounds. Every request needs these values, and each bound would cost it a cache miss.
     private long completeMicros;
     private long watermarkMicros;
     private boolean hasExceptions;
@@ -240,20 +241,20 @@ public final class RangeState {
     }
 
     void setComplete(Bound bound) {
-        complete = bound;
-        updateDerivedBounds();
+        setBounds(bound, getWatermark());
     }
 
     void setWatermark(Bound bound) {
-        watermark = bound;
-        updateDerivedBounds();
+        setBounds(getComplete(), bound);
     }
 
-    private void updateDerivedBounds() {
-        completeMicros = complete.micros();
-        watermarkMicros = watermark.micros();
-        hasExceptions = complete.hasExceptions() || watermark.hasExceptions();
-        isCompleteToWatermark = complete.covers(watermark);
+    private void setBounds(Bound newComplete, Bound newWatermark) {
+        completeMicros = newComplete.micros();
+        watermarkMicros = newWatermark.micros();
+        hasExceptions = newComplete.hasExceptions() || newWatermark.hasExceptions();
+        isCompleteToWatermark = newComplete.covers(newWatermark);
+        complete = hasExceptions ? newComplete : Bound.ZERO;
+        watermark = hasExceptions ? newWatermark : Bound.ZERO;
     }
 
     /** False from the creation of a learner, or the start of a snapshot, until the copy is finished. */
