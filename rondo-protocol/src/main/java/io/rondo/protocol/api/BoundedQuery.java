@@ -23,11 +23,11 @@ public record BoundedQuery(List<Span> spans, int maxBytes, boolean isStrict, boo
     }
 
     public static @Nullable BoundedQuery tryDecode(List<Span> encoded) {
+        if (encoded.size() == 1) {
+            return null;
+        }
         Span marker = encoded.getLast();
-        return marker.end() == null
-                        && marker.rowLimit() >= PREFIX_MARKER
-                        && marker.rowLimit() <= EXPIRY_MARKER
-                        && encoded.size() > 1
+        return marker.end() == null && marker.rowLimit() >= PREFIX_MARKER && marker.rowLimit() <= EXPIRY_MARKER
                 ? new BoundedQuery(
                         encoded.subList(0, encoded.size() - 1),
                         marker.byteLimit(),

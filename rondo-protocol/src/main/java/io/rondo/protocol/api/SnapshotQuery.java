@@ -40,9 +40,12 @@ public record SnapshotQuery(Kind kind, List<Span> spans, byte[] handle, int maxB
     }
 
     public static @Nullable SnapshotQuery tryDecode(List<Span> encoded) {
+        if (encoded.size() == 1) {
+            return null;
+        }
         Span marker = encoded.getLast();
         int ordinal = marker.rowLimit() - FIRST_MARKER;
-        return encoded.size() > 1 && marker.end() == null && ordinal >= 0 && ordinal < KINDS.length
+        return marker.end() == null && ordinal >= 0 && ordinal < KINDS.length
                 ? new SnapshotQuery(
                         KINDS[ordinal], encoded.subList(0, encoded.size() - 1), marker.start(), marker.byteLimit())
                 : null;

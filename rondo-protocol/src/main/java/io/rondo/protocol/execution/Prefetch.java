@@ -32,7 +32,20 @@ final class Prefetch {
     Prefetch(RangeState range, List<Span> spans) {
         this.range = range;
         this.copyCount = range.getCopyCount();
-        this.sortedKeys = spans.stream().map(Span::start).sorted(Keys.ORDER).toArray(byte[][]::new);
+        this.sortedKeys = new byte[spans.size()][];
+        for (int index = 0; index < sortedKeys.length; index++) {
+            sortedKeys[index] = spans.get(index).start();
+        }
+        Arrays.sort(sortedKeys, Keys.ORDER);
+    }
+
+    static boolean areSingleKeys(List<Span> spans) {
+        for (int index = 0; index < spans.size(); index++) {
+            if (spans.get(index).end() != null) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /** Whether the rows of {@code range} have only changed by the writes that were passed to {@link #addWrites}. */

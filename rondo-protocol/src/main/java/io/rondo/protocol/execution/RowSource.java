@@ -213,7 +213,7 @@ public final class RowSource {
      */
     boolean startPrefetch(TxnId id, long token, List<Span> spans, int tokenCount) {
         RangeState range = findReadableRange(token);
-        if (range == null || !hasOtherPending(id, token) || spans.stream().anyMatch(span -> span.end() != null)) {
+        if (range == null || !hasOtherPending(id, token) || !Prefetch.areSingleKeys(spans)) {
             return false;
         }
         Prefetch prefetch = new Prefetch(range, spans);
