@@ -27,22 +27,22 @@ public final class ExtentCodec {
         }
     }
 
-    /** An entry is its timestamp, its writes, and an attachment that a restore skips. That is empty, and reserved for change records. */
+    /** An entry is its timestamp, its writes, and its change records, which a restore ignores. */
     public static byte[] encodeEntries(List<LogEntry> entries) {
         ByteWriter buffer = new ByteWriter();
         for (LogEntry entry : entries) {
             Timestamp timestamp = entry.timestamp();
             buffer.writeLong(timestamp.micros()).writeLong(timestamp.origin()).writeLong(timestamp.sequence());
-            buffer.writeList(entry.writes(), RowCodec::writeWrite).writeVarint(0);
+            buffer.writeList(entry.writes(), RowCodec::writeWrite).writeBytes(entry.changes());
         }
         return buffer.toArray();
     }
 
     public static List<LogEntry> decodeEntries(byte[] contents) {
         List<LogEntry> entries = new ArrayList<>();
-        for (ByteReader buffer = new ByteReader(contents); buffer.isReadable(); buffer.skip(buffer.readVarint())) {
+        for (ByteReader buffer = new ByteReader(contents); buffer.isReadable(); ) {
             Timestamp timestamp = new Timestamp(buffer.readLong(), buffer.readLong(), buffer.readLong());
-            entries.add(new LogEntry(timestamp, buffer.readList(RowCodec::readWrite)));
+            entries.add(new LogEntry(timestamp, buffer.readList(RowCodec::readWrite), buffer.readBytes()));
         }
         return entries;
     }

@@ -1,6 +1,7 @@
 package io.rondo.protocol.api;
 
 import io.rondo.protocol.ring.ClockGaps;
+import io.rondo.protocol.row.Change;
 import io.rondo.protocol.row.Page;
 import io.rondo.protocol.row.Span;
 import io.rondo.protocol.row.Write;
@@ -30,6 +31,9 @@ public interface Workspace {
     }
 
     void write(Write write);
+
+    /** Publishes one of the command's writes in the change feed. A workspace outside the engine has no feed. */
+    default void addChange(Change change) {}
 
     /**
      * Reports work of {@code stepCount} times about 30 ns, which must be equal on all nodes. A transaction that has done too much

@@ -44,8 +44,10 @@ public record LogBatch(List<LogInterval> intervals, List<TokenOutcome> outcomes,
         for (TokenOutcome outcome : sortedOutcomes) {
             if (interval.contains(outcome.token(), outcome.micros())
                     && (previous == null || ORDER.compare(previous, outcome) != 0)) {
-                entries.add(
-                        new LogEntry(outcome.getTimestamp(), outcome.effect().writes()));
+                entries.add(new LogEntry(
+                        outcome.getTimestamp(),
+                        outcome.effect().writes(),
+                        outcome.effect().changes()));
             }
             previous = outcome;
         }

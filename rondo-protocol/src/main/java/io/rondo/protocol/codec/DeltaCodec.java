@@ -47,7 +47,7 @@ public final class DeltaCodec {
         buffer.writeVarint(part.micros() - part.id().micros());
         buffer.writeVarint(part.micros() - predecessor.micros());
         buffer.writeVarint(predecessor.origin()).writeVarint(predecessor.sequence());
-        List<Write> writes = part.effect().writes();
+        List<Write> writes = part.effect().listEncodedWrites();
         buffer.writeVarint(writes.size());
         DeltaCodec encoder = new DeltaCodec(buffer, definition);
         for (int index = 0; index < writes.size(); index++) {
@@ -66,7 +66,10 @@ public final class DeltaCodec {
                 new Timestamp(micros - buffer.readVarlong(), buffer.readVarlong(), buffer.readVarlong());
         List<Write> writes = buffer.readList(input -> readWrite(input, definition));
         return new TokenOutcome(
-                definition.id(), micros, new Effect(definition.tokens()[0], predecessor, writes), List.of());
+                definition.id(),
+                micros,
+                Effect.fromEncodedWrites(definition.tokens()[0], predecessor, writes),
+                List.of());
     }
 
     private static Write readWrite(ByteReader buffer, Definition definition) {
@@ -88,7 +91,7 @@ public final class DeltaCodec {
     /** Searches the commands for the middle of the value. Writes {@code put} and returns true if that finds a long enough copy. */
     private boolean writeIfCopied(Write.Put put) {
         byte[] value = put.value();
-        if (value.length < MIN_COPY_BYTES || Keys.isDerived(put.key())) {
+        if (value.length < MIN_COPY_BYTES || put.key().length == 0 || Keys.isDerived(put.key())) {
             return false;
         }
         int middleOffset = value.length / 2;

@@ -111,7 +111,7 @@ public final class TxnCodec {
 
     public static void writeEffect(ByteWriter buffer, Effect effect) {
         writeTimestamp(buffer.writeLong(effect.token()), effect.predecessor());
-        List<Write> writes = effect.writes();
+        List<Write> writes = effect.listEncodedWrites();
         int count = writes.size();
         buffer.writeVarint(count);
         for (int index = 0; index < count; index++) {
@@ -120,7 +120,7 @@ public final class TxnCodec {
     }
 
     public static Effect readEffect(ByteReader buffer) {
-        return new Effect(buffer.readLong(), readTimestamp(buffer), buffer.readList(RowCodec::readWrite));
+        return Effect.fromEncodedWrites(buffer.readLong(), readTimestamp(buffer), buffer.readList(RowCodec::readWrite));
     }
 
     public static void writeRef(ByteWriter buffer, TxnRef ref) {

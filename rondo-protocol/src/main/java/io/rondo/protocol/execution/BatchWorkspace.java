@@ -6,6 +6,7 @@ import io.rondo.protocol.api.Command;
 import io.rondo.protocol.api.Workspace;
 import io.rondo.protocol.ring.ClockGaps;
 import io.rondo.protocol.ring.Ring;
+import io.rondo.protocol.row.Change;
 import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Page;
 import io.rondo.protocol.row.Row;
@@ -24,7 +25,11 @@ import org.jspecify.annotations.Nullable;
 final class BatchWorkspace implements Workspace {
     /** The state before the first command that lacks rows. */
     private record Checkpoint(
-            NavigableMap<byte[], Write> keyWrites, int intervalDeleteCount, long writtenBytes, long stepCount) {}
+            NavigableMap<byte[], Write> keyWrites,
+            int intervalDeleteCount,
+            int changeCount,
+            long writtenBytes,
+            long stepCount) {}
 
     /** The input without the deleted intervals. It lacks those of {@link #keyWrites} that no scan has needed. */
     private final NavigableMap<byte[], byte[]> rows = new TreeMap<>(Keys.ORDER);
@@ -32,10 +37,12 @@ final class BatchWorkspace implements Workspace {
     private final NavigableMap<byte[], Write> keyWrites = new TreeMap<>(Keys.ORDER);
     private final List<Write> intervalDeletes = new ArrayList<>(0);
 
+    private final List<Change.Indexed> changes = new ArrayList<>(0);
     private final Ring ring;
     private final ClockGaps clockGaps;
     private long writtenBytes;
     private long stepCount;
+    private int commandIndex;
     private List<TokenRows> inputs = List.of();
     private List<Command> inputCommands = List.of();
 
@@ -77,7 +84,8 @@ final class BatchWorkspace implements Workspace {
             return page;
         }
         if (checkpoint == null) {
-            checkpoint = new Checkpoint(new TreeMap<>(keyWrites), intervalDeletes.size(), writtenBytes, stepCount);
+            checkpoint = new Checkpoint(
+                    new TreeMap<>(keyWrites), intervalDeletes.size(), changes.size(), writtenBytes, stepCount);
             missingSpans = new ArrayList<>();
         }
         missingSpans.add(missing);
@@ -98,6 +106,7 @@ final class BatchWorkspace implements Workspace {
         intervalDeletes
                 .subList(saved.intervalDeleteCount(), intervalDeletes.size())
                 .clear();
+        changes.subList(saved.changeCount(), changes.size()).clear();
         writtenBytes = saved.writtenBytes();
         stepCount = saved.stepCount();
         return missingSpans;
@@ -174,6 +183,22 @@ final class BatchWorkspace implements Workspace {
     }
 
     @Override
+    public void addChange(Change change) {
+        changes.add(new Change.Indexed(commandIndex, change));
+        writtenBytes += change.countBytes();
+    }
+
+    /** Attributes the following changes to the command at {@code index} of the transaction. */
+    void setCommandIndex(int index) {
+        commandIndex = index;
+    }
+
+    /** In the order of the commands. */
+    List<Change.Indexed> getChanges() {
+        return changes;
+    }
+
+    @Override
     public void addSteps(long count) {
         stepCount += count;
     }
@@ -197,7 +222,7 @@ final class BatchWorkspace implements Workspace {
         return clockGaps;
     }
 
-    /** An upper bound of the bytes of the values of {@link #getWrites}. */
+    /** An upper bound of the bytes of the values of {@link #getWrites} and {@link #getChanges}. */
     long getWrittenBytes() {
         return writtenBytes;
     }

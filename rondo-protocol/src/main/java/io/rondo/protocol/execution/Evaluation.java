@@ -2,12 +2,14 @@ package io.rondo.protocol.execution;
 
 import io.rondo.protocol.api.Command;
 import io.rondo.protocol.bytes.ByteWriter;
+import io.rondo.protocol.codec.ChangeCodec;
 import io.rondo.protocol.codec.DeltaCodec;
 import io.rondo.protocol.message.Apply;
 import io.rondo.protocol.message.Commit;
 import io.rondo.protocol.message.Outcome;
 import io.rondo.protocol.message.StoreOutcome;
 import io.rondo.protocol.ring.Ring;
+import io.rondo.protocol.row.Change;
 import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Span;
 import io.rondo.protocol.row.Write;
@@ -17,6 +19,8 @@ import io.rondo.protocol.txn.TokenRows;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the commands of a transaction in order. The outcome is the same whether they get their rows together or one by one. */
@@ -122,6 +126,7 @@ final class Evaluation {
 
     private byte @Nullable [] runCommand(int index) {
         Command command = program.getCommands().get(index);
+        workspace.setCommandIndex(index);
         if (isDropping) {
             dropOrRunCommand(command);
             return null;
@@ -184,7 +189,10 @@ final class Evaluation {
     Outcome createOutcome(List<TokenRows> inputs, ByteWriter deltaBuffer) {
         long[] tokens = program.getTokens();
         if (tokens.length == 1) {
-            return createApply(new Effect(tokens[0], inputs.getFirst().label(), workspace.getWrites()), deltaBuffer);
+            return createApply(
+                    createEffect(
+                            tokens[0], inputs.getFirst(), workspace.getWrites(), workspace.getChanges(), deltaBuffer),
+                    deltaBuffer);
         }
         List<List<Write>> writesByToken = Program.createLists(tokens.length);
         for (Write write : workspace.getWrites()) {
@@ -192,11 +200,26 @@ final class Evaluation {
                     .get(Arrays.binarySearch(tokens, Keys.getToken(write.key())))
                     .add(write);
         }
+        Map<Long, List<Change.Indexed>> changesByToken = workspace.getChanges().isEmpty()
+                ? Map.of()
+                : workspace.getChanges().stream()
+                        .collect(Collectors.groupingBy(indexed ->
+                                Keys.getToken(indexed.change().write().key())));
         List<Effect> effects = new ArrayList<>(tokens.length);
         for (int index = 0; index < tokens.length; index++) {
-            effects.add(new Effect(tokens[index], inputs.get(index).label(), writesByToken.get(index)));
+            effects.add(createEffect(
+                    tokens[index],
+                    inputs.get(index),
+                    writesByToken.get(index),
+                    changesByToken.getOrDefault(tokens[index], List.of()),
+                    deltaBuffer));
         }
         return new StoreOutcome(commit.id(), commit.micros(), tokens, effects, results);
+    }
+
+    private static Effect createEffect(
+            long token, TokenRows input, List<Write> writes, List<Change.Indexed> changes, ByteWriter buffer) {
+        return new Effect(token, input.label(), writes, ChangeCodec.encodeChanges(buffer, changes, writes));
     }
 
     /** A delta can save no more than the bytes of the commands, so it is left out if the writes are much larger. */
