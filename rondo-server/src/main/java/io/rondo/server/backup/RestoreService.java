@@ -83,7 +83,7 @@ public final class RestoreService {
         return AdminResult.accept("restored " + rows.size() + " rows");
     }
 
-    /** @throws IllegalArgumentException unless {@code block} has only puts of keys in data ranges */
+    /** Throws {@link IllegalArgumentException} unless {@code block} has only puts of keys in data ranges */
     public static List<Write> decodeRows(byte[] block) {
         List<Write> rows = WriteBlocks.decode(block);
         if (!rows.stream().allMatch(RestoreService::isDataRow)) {
