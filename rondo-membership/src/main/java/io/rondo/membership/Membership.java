@@ -207,17 +207,21 @@ public final class Membership {
         if (!isRemoved) {
             context.scheduler.runDueTasks();
         }
-        return isRemoved ? keepTimeConfirmed() : context.scheduler.getNextDeadlineMicros();
+        return isRemoved ? pingWhileDraining() : context.scheduler.getNextDeadlineMicros();
     }
 
-    /** A removed node runs no timers, but coordinates the writes of its remaining clients. Returns the next deadline. */
-    private long keepTimeConfirmed() {
+    /**
+     * A removed node runs no timers, but coordinates the requests of its remaining clients. Writes need confirmed time, and schema
+     * changes the schema versions of the members. Returns the next deadline.
+     */
+    private long pingWhileDraining() {
         if (!context.isReady()) {
             return Long.MAX_VALUE;
         }
         if (context.getNowMicros() >= nextDrainPingMicros) {
             nextDrainPingMicros = context.getNowMicros() + DRAIN_PING_INTERVAL_MICROS;
             estimator.getAwaitedNodes().forEach(node -> gossiper.sendPing(node.getAddress()));
+            gossiper.pingRandomLiveNode();
         }
         return nextDrainPingMicros;
     }
@@ -226,7 +230,8 @@ public final class Membership {
         return envelope.message() instanceof RevisionRequest
                 || envelope.message() instanceof RevisionReply
                 || envelope.message() instanceof ResponseMessage
-                || (envelope.message() instanceof Pong && context.isReady());
+                || ((envelope.message() instanceof Pong || envelope.message() instanceof Announcement)
+                        && context.isReady());
     }
 
     /** Thread-safe. */

@@ -25,6 +25,22 @@ class GossipTest {
             double idleMessages, double idleBytes, long epochMicros, long schemaMicros, long downMicros) {}
 
     @Test
+    void drainingNodeLearnsTheSchemaVersionsOfMembers() {
+        FakeCluster cluster = FakeCluster.start(3);
+        FakeNode leaver = cluster.addNodes(1, 3).getFirst();
+        cluster.waitUntilStable();
+        leaver.isDraining = true;
+        cluster.request(cluster.getNode(1), (membership, callback) -> membership.decommission(leaver.nodeId, callback));
+        cluster.waitUntil(300 * SECOND, () -> leaver.isRemoved);
+
+        cluster.getNode(1).membership.getRegister(RegisterName.SCHEMA).compareAndSet(0, new byte[] {1}, new Answer<>());
+        cluster.events.runFor(SECOND);
+
+        assertThat(List.of(1, 2, 3))
+                .allMatch(nodeId -> leaver.membership.getHealth(nodeId).schemaVersion() == 1);
+    }
+
+    @Test
     void costPerNodeIsIndependentOfClusterSize() {
         Measurement small = measure(100);
         Measurement large = measure(1000);

@@ -111,6 +111,20 @@ public final class Gossiper {
         context.sendToAll(node == null ? getNeighbors() : List.of(node), new RevisionRequest(registers.getVersions()));
     }
 
+    /** The answer brings the statuses that this node lacks. A node that has left has no neighbors to announce them. */
+    public void pingRandomLiveNode() {
+        List<Node> liveNodes = context.getState().nodes().stream()
+                .filter(node -> node.id() != context.getNodeId() && table.isUp(node.id()))
+                .toList();
+        if (!liveNodes.isEmpty()) {
+            context.send(
+                    liveNodes
+                            .get(context.host.random().nextInt(liveNodes.size()))
+                            .getAddress(),
+                    createPing());
+        }
+    }
+
     /** Makes this node and {@code node} ping each other now. */
     public void exchangePings(Node node) {
         context.send(node.getAddress(), new PingRequest());
