@@ -62,6 +62,10 @@ public final class Ring {
         return topology.epoch();
     }
 
+    public FeatureLevel getFeatureLevel() {
+        return topology.featureLevel();
+    }
+
     public Ranges getRanges() {
         return ranges;
     }
