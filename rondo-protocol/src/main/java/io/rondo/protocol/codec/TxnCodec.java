@@ -16,8 +16,6 @@ import io.rondo.protocol.txn.TokenDependencies;
 import io.rondo.protocol.txn.TxnId;
 import io.rondo.protocol.txn.TxnRef;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 
 /** Encodes the values of the {@code txn} package. */
 public final class TxnCodec {
@@ -152,28 +150,10 @@ public final class TxnCodec {
     }
 
     public static void writeBound(ByteWriter buffer, Bound bound) {
-        writeExceptions(buffer.writeLong(bound.micros()), bound);
+        Bound.writeExceptions(buffer.writeLong(bound.micros()), bound);
     }
 
     public static Bound readBound(ByteReader buffer) {
-        return readExceptions(buffer, buffer.readLong());
-    }
-
-    public static void writeExceptions(ByteWriter buffer, Bound bound) {
-        buffer.writeVarint(bound.exceptions().size());
-        if (bound.hasExceptions()) {
-            bound.exceptions()
-                    .forEach((token, micros) -> buffer.writeLong(token).writeLong(micros));
-        }
-    }
-
-    /** Reads the exceptions of the bound at {@code micros}. */
-    public static Bound readExceptions(ByteReader buffer, long micros) {
-        int count = buffer.readVarint();
-        Map<Long, Long> microsByToken = count == 0 ? Map.of() : new TreeMap<>();
-        for (int index = 0; index < count; index++) {
-            microsByToken.put(buffer.readLong(), buffer.readLong());
-        }
-        return Bound.of(micros, microsByToken);
+        return Bound.readExceptions(buffer, buffer.readLong());
     }
 }

@@ -229,8 +229,8 @@ final class JournalRecords {
                     .writeLong(range.getWatermark().micros());
             buffer.writeList(range.notices, TxnCodec::writeNotice);
             if (range.exceptedMicros > 0 || range.getWatermark().hasExceptions()) {
-                TxnCodec.writeExceptions(buffer.writeLong(range.exceptedMicros), range.getComplete());
-                TxnCodec.writeExceptions(buffer, range.getWatermark());
+                Bound.writeExceptions(buffer.writeLong(range.exceptedMicros), range.getComplete());
+                Bound.writeExceptions(buffer, range.getWatermark());
             }
         });
     }
@@ -416,8 +416,8 @@ final class JournalRecords {
         buffer.readList(TxnCodec::readNotice).forEach(notice -> indexes.putNotice(range, notice));
         if (buffer.isReadable()) {
             range.exceptedMicros = buffer.readLong();
-            complete = TxnCodec.readExceptions(buffer, complete.micros());
-            watermark = TxnCodec.readExceptions(buffer, watermark.micros());
+            complete = Bound.readExceptions(buffer, complete.micros());
+            watermark = Bound.readExceptions(buffer, watermark.micros());
         }
         indexes.setComplete(range, complete);
         indexes.evictBelow(range, watermark);

@@ -1,5 +1,7 @@
 package io.rondo.protocol.txn;
 
+import io.rondo.protocol.bytes.ByteReader;
+import io.rondo.protocol.bytes.ByteWriter;
 import java.util.Collections;
 import java.util.Map;
 import java.util.SortedMap;
@@ -28,6 +30,24 @@ public record Bound(long micros, SortedMap<Long, Long> exceptions) {
         SortedMap<Long, Long> exceptions = new TreeMap<>(microsByToken);
         exceptions.values().removeIf(value -> value == micros);
         return new Bound(micros, exceptions);
+    }
+
+    public static void writeExceptions(ByteWriter buffer, Bound bound) {
+        buffer.writeVarint(bound.exceptions().size());
+        if (bound.hasExceptions()) {
+            bound.exceptions()
+                    .forEach((token, micros) -> buffer.writeLong(token).writeLong(micros));
+        }
+    }
+
+    /** Reads the exceptions of the bound at {@code micros}. */
+    public static Bound readExceptions(ByteReader buffer, long micros) {
+        int count = buffer.readVarint();
+        Map<Long, Long> microsByToken = count == 0 ? Map.of() : new TreeMap<>();
+        for (int index = 0; index < count; index++) {
+            microsByToken.put(buffer.readLong(), buffer.readLong());
+        }
+        return Bound.of(micros, microsByToken);
     }
 
     /** The higher timestamp of each token. */

@@ -2,7 +2,6 @@ package io.rondo.protocol.txn;
 
 import io.rondo.protocol.bytes.ByteReader;
 import io.rondo.protocol.bytes.ByteWriter;
-import io.rondo.protocol.codec.TxnCodec;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -39,9 +38,9 @@ public record LogInterval(int range, int lossEpoch, Bound from, Bound to) {
     public static LogInterval readFrom(ByteReader buffer) {
         int range = buffer.readVarint();
         int lossEpoch = buffer.readVarint();
-        Bound from = TxnCodec.readBound(buffer);
+        Bound from = Bound.readExceptions(buffer, buffer.readLong());
         return new LogInterval(
-                range, lossEpoch, from, TxnCodec.readExceptions(buffer, from.micros() + buffer.readVarlong()));
+                range, lossEpoch, from, Bound.readExceptions(buffer, from.micros() + buffer.readVarlong()));
     }
 
     /** The longest chains of {@code intervals}, in {@link #ORDER}. */
@@ -94,8 +93,8 @@ public record LogInterval(int range, int lossEpoch, Bound from, Bound to) {
     }
 
     public void writeTo(ByteWriter buffer) {
-        TxnCodec.writeBound(buffer.writeVarint(range).writeVarint(lossEpoch), from);
-        TxnCodec.writeExceptions(buffer.writeVarint(to.micros() - from.micros()), to);
+        Bound.writeExceptions(buffer.writeVarint(range).writeVarint(lossEpoch).writeLong(from.micros()), from);
+        Bound.writeExceptions(buffer.writeVarint(to.micros() - from.micros()), to);
     }
 
     /** The lowest start of a token. */
