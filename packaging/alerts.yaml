@@ -69,6 +69,17 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "A journal sync on {{ $labels.instance }} takes over 20 ms."
+      - alert: RondoCertificateExpiry
+        expr: rondo_certificate_expiry_timestamp_seconds - time() < 28 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}. See docs/security.md."
+      - alert: RondoClientConnections
+        expr: rondo_client_connections > 0.9 * rondo_max_client_connections
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is near max_client_connections."
       - alert: RondoArchiveLag
         expr: max by (job) (rondo_archive_lag_seconds) > 120
         for: 5m

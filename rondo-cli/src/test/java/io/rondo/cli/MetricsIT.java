@@ -33,8 +33,12 @@ class MetricsIT {
             String text = Files.readString(Path.of(System.getProperty("rondo.home"), file));
             METRIC_NAME.matcher(text).results().map(MatchResult::group).forEach(names::add);
         }
+        // SecurityIT checks this one, which needs TLS.
+        names.remove("rondo_certificate_expiry_timestamp_seconds");
         try (TestCluster cluster = new TestCluster(directory)) {
-            cluster.start("--nodes 1 --set slow_request_ms=1");
+            cluster.start("--nodes 1 --set slow_request_ms=600000");
+            TestCluster.runSuccessfully(
+                    "admin", "settings", "--host", cluster.getHost(1), "--set", "slow_request_ms=1");
             try (CqlSession session = cluster.connect(1)) {
                 Runnable check = () -> await().atMost(TestCluster.TIMEOUT)
                         .untilAsserted(() -> assertThat(scrape(cluster))

@@ -166,6 +166,8 @@ final class RunningNode implements MembershipListener, AdministeredNode {
                         () -> new LoopMetrics(config.liveSettings().slowRequestMicros()))
                 .limit(identity.loopCount())
                 .toList();
+        currentSettings.addListener(
+                settings -> loopMetrics.forEach(loop -> loop.setSlowRequestMicros(settings.slowRequestMicros())));
         database = new RoutingDatabase(
                 LoopRuntime.SYSTEM,
                 loopMetrics,

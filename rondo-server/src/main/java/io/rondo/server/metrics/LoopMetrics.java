@@ -20,7 +20,7 @@ public final class LoopMetrics implements Observer {
     private static final Logger SLOW_REQUEST_LOGGER = LoggerFactory.getLogger("io.rondo.SlowRequests");
     private static final long MIN_LOG_INTERVAL_MICROS = 1_000_000;
 
-    private final long slowRequestMicros;
+    private volatile long slowRequestMicros;
     private final AtomicLongArray eventCounts = new AtomicLongArray(Event.values().length);
     private final LoopHistogram readLatencyMicros = new LoopHistogram(6, 21);
     private final LoopHistogram writeLatencyMicros = new LoopHistogram(6, 21);
@@ -62,6 +62,10 @@ public final class LoopMetrics implements Observer {
     public void onReplicasDiffer(int range, long token, int peerNodeId) {
         LOGGER.error("The rows of token {} in range {} differ from those on node {}", token, range, peerNodeId);
         replicaDifferenceCount.incrementAndGet();
+    }
+
+    public void setSlowRequestMicros(long thresholdMicros) {
+        slowRequestMicros = thresholdMicros;
     }
 
     public long getReplicaDifferenceCount() {
