@@ -1,7 +1,6 @@
 package io.rondo.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.datastax.oss.driver.api.core.CqlSession;
@@ -73,7 +72,7 @@ class ArchiveIT {
                                             + marks.getFirst().time())
                             .err())
                     .contains("the target has another restore");
-            assertThat(runAdmin(target, restore).err()).contains("Resuming").doesNotContain("with transactions");
+            assertThat(runAdmin(target, restore).err()).contains("Resuming");
             checkCluster(target, marks.getLast());
             assertThat(tryAdmin(target, restore).err()).contains("has or had a schema");
         }
@@ -149,9 +148,6 @@ class ArchiveIT {
                 .anyMatch(row -> row.getLong("coins") != TradeWorkload.INITIAL_COINS);
         assertThat(wallets.stream().mapToLong(row -> row.getLong("coins")).sum())
                 .isEqualTo(TradeWorkload.PLAYER_COUNT * TradeWorkload.INITIAL_COINS);
-
-        assertThatThrownBy(() -> session.execute("UPDATE game.old_wallets SET coins = -2000000000 WHERE player = 7"))
-                .hasMessageContaining("CHECK");
 
         runAdmin(cluster, restore + "repair.victims --partition 7 --partition 42");
         assertThat(session.execute("SELECT * FROM repair.victims")

@@ -5,7 +5,6 @@ import io.rondo.protocol.admission.Capacity;
 import io.rondo.protocol.api.CommandDecoder;
 import io.rondo.protocol.archive.ArchiveSource;
 import io.rondo.protocol.backup.BackupSource;
-import io.rondo.protocol.backup.RowImporter;
 import io.rondo.protocol.backup.VoteHold;
 import io.rondo.protocol.barrier.BarrierRounds;
 import io.rondo.protocol.barrier.Checkpointer;
@@ -108,7 +107,6 @@ final class Components {
     final RowRepair rowRepair;
     final BackupSource backupSource;
     final ArchiveSource archiveSource;
-    final RowImporter rowImporter;
     final VoteHold voteHold;
     final Maintenance maintenance;
     final Scrubber scrubber;
@@ -338,7 +336,6 @@ final class Components {
                 watermarks);
 
         backupSource = new BackupSource(settings, ring, scheduler, state);
-        rowImporter = new RowImporter(settings, ring, scheduler, outbox, diskSpaceGuard, rowStore, schemaFence, state);
         archiveSource = new ArchiveSource(self, settings, ring, scheduler, failureDetector, outbox, observer, state);
         Checkpointer checkpointer = new Checkpointer(self, settings, outbox, observer, journal, state, catchUpSource);
         maintenance = new Maintenance(

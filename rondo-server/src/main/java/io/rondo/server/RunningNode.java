@@ -423,8 +423,7 @@ final class RunningNode implements MembershipListener, AdministeredNode {
                 database,
                 membership.getRegister(RegisterName.SCHEMA),
                 requireNonNull(driverView),
-                membership.getClock(),
-                group);
+                membership.getClock());
         ArchiveService service = new ArchiveService(
                 nodeId, group, membership, directory.getPath(), settings.snapshotBytesPerSecond(), storage::getUsage);
         archive = service;

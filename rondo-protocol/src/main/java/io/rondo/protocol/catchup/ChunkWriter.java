@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * disk once. An outcome must be written after the rows that were read before it, and so waits for the open file.
  */
 final class ChunkWriter {
-
+    private static final int MAX_CHUNKS_PER_FILE = 1024;
     /** The size of the outcomes that wait for a file, in chunks. */
     private static final int MAX_DEFERRED_CHUNKS = 8;
 
@@ -74,7 +74,7 @@ final class ChunkWriter {
             storeOutcomes();
         }
         state.getCopyWriter().copyRows(changes.deletions());
-        if (file == null && Write.countBytes(changes.puts()) < RowFile.getMinBytes(settings)) {
+        if (file == null && Write.countBytes(changes.puts()) < settings.chunkBytes() / 2) {
             state.getCopyWriter().copyRows(changes.puts());
             onStored.run();
         } else {
@@ -129,7 +129,7 @@ final class ChunkWriter {
         fileBytes += Write.countBytes(rows);
         long chunkBytes = settings.chunkBytes();
         boolean isFull =
-                fileBytes >= RowFile.getMaxBytes(settings) || deferredBytes >= MAX_DEFERRED_CHUNKS * chunkBytes;
+                fileBytes >= MAX_CHUNKS_PER_FILE * chunkBytes || deferredBytes >= MAX_DEFERRED_CHUNKS * chunkBytes;
         runAfterAppend(() -> {
             if (!rows.isEmpty()) {
                 startAppend(openFile, rows);

@@ -70,10 +70,13 @@ public final class RestoreService {
 
     /** A failure is a refusal, since overload is expected. Some of the rows may have been written. */
     public AdminResult writeRows(RestoreRequest request) {
-        List<Write> rows = decodeRows(request.rows());
+        List<Write> rows = WriteBlocks.decode(request.rows());
+        if (!rows.stream().allMatch(RestoreService::isDataRow)) {
+            throw new IllegalArgumentException("rows must contain only puts of keys in data ranges");
+        }
         try {
             Register.Value current = schema.getCached().version() == 0 ? readRegister(schema) : schema.getCached();
-            if (!isWritingRows(current)) {
+            if (!isRestoringAt(current, RestoreCommand.SCHEMA_VERSION)) {
                 return NOT_RESTORING;
             }
             RestoreWrites.submitRows(database, rows, RestoreCommand.SCHEMA_VERSION);
@@ -83,25 +86,10 @@ public final class RestoreService {
         return AdminResult.accept("restored " + rows.size() + " rows");
     }
 
-    /** Throws {@link IllegalArgumentException} unless {@code block} has only puts of keys in data ranges */
-    public static List<Write> decodeRows(byte[] block) {
-        List<Write> rows = WriteBlocks.decode(block);
-        if (!rows.stream().allMatch(RestoreService::isDataRow)) {
-            throw new IllegalArgumentException("rows must contain only puts of keys in data ranges");
-        }
-        return rows;
-    }
-
-    /** Whether replicas may differ because a restore is importing their rows. */
-    public static boolean isWritingRows(Register.Value schemaValue) {
-        return schemaValue.version() == RestoreCommand.SCHEMA_VERSION
-                && CODEC.decode(schemaValue.bytes()).isRestoring();
-    }
-
     /** Raises the schema fence above the writes of the restore. Refuses until every majority stores it. */
     public AdminResult fenceWrites() throws IOException {
         Register.Value current = readRegister(schema);
-        if (isWritingRows(current)) {
+        if (isRestoringAt(current, RestoreCommand.SCHEMA_VERSION)) {
             replaceSchema(current, CODEC.decode(current.bytes()).withFence(FENCE_VERSION));
         }
         if (!isFenced(schema.getCached())) {
@@ -146,6 +134,10 @@ public final class RestoreService {
         if (!writeRegister(schema, current.version(), CODEC.encode(replacement))) {
             throw new IOException("another request has replaced schema version " + current.version());
         }
+    }
+
+    private static boolean isRestoringAt(Register.Value value, long version) {
+        return value.version() == version && CODEC.decode(value.bytes()).isRestoring();
     }
 
     private static boolean isFenced(Register.Value value) {

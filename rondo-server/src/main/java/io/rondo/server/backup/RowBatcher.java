@@ -6,7 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Groups restored rows into batches of bounded size. */
-public final class RowBatcher implements RowSink {
+public final class RowBatcher {
     private static final int MAX_ROWS = 1024;
     private static final int MAX_BYTES = 512 << 10;
 
@@ -24,7 +24,6 @@ public final class RowBatcher implements RowSink {
         this.writer = writer;
     }
 
-    @Override
     public void addRow(Write.Put row) throws IOException, InterruptedException {
         int rowBytes = row.key().length + row.value().length;
         // The largest row fills a request by itself.
@@ -38,7 +37,6 @@ public final class RowBatcher implements RowSink {
         }
     }
 
-    @Override
     public void flushRows() throws IOException, InterruptedException {
         if (!rows.isEmpty()) {
             writer.writeBatch(List.copyOf(rows));

@@ -1,7 +1,6 @@
 package io.rondo.server.routing;
 
 import io.rondo.membership.Membership;
-import io.rondo.membership.register.RegisterName;
 import io.rondo.membership.rollback.Observations;
 import io.rondo.membership.rollback.Progress;
 import io.rondo.membership.state.ClusterState;
@@ -17,7 +16,6 @@ import io.rondo.protocol.host.StreamingBudget;
 import io.rondo.protocol.message.Message;
 import io.rondo.protocol.message.MessageRouter;
 import io.rondo.protocol.ring.Ranges;
-import io.rondo.server.backup.RestoreService;
 import io.rondo.server.disk.RowExportFiles;
 import io.rondo.server.loop.EventLoop;
 import io.rondo.server.loop.PeriodicTask;
@@ -136,9 +134,7 @@ public final class EngineGroup implements EngineTransport.Receiver, EngineDirect
         loop.addPoller(engine::poll);
         ScrubPacer pacer = new ScrubPacer(loop::getStallNanos, System.nanoTime());
         scrubTasks.add(new PeriodicTask(loop, () -> {
-            if (pacer.tryStartChunk(System.nanoTime())
-                    && !RestoreService.isWritingRows(
-                            membership.getRegister(RegisterName.SCHEMA).getCached())) {
+            if (pacer.tryStartChunk(System.nanoTime())) {
                 loop.execute(engine::scrubNextChunk);
             }
         }));

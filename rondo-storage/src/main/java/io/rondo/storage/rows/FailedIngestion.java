@@ -5,7 +5,6 @@ import io.rondo.storage.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
@@ -38,10 +37,8 @@ final class FailedIngestion {
         List<Path> markedFiles = new ArrayList<>();
         for (Path file : files) {
             markedFiles.add(Path.of(file + MARK + highestFileNumber));
-            Files.move(file, markedFiles.getLast(), StandardCopyOption.ATOMIC_MOVE);
+            DurableFiles.move(file, markedFiles.getLast());
         }
-        // RocksDB has synced each file when it finished it, and all are in one directory.
-        DurableFiles.syncParent(markedFiles.getFirst());
         return markedFiles;
     }
 
