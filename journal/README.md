@@ -82,6 +82,10 @@ versions are measured against it.
 - [One feature level, and one earlier release](feature-level.md)
 - [Resends after a schema change](resends-after-schema-changes.md)
 - [Expensive requests](expensive-requests.md)
+- [Addresses and certificates](certificates.md)
+- [What remains for regions and node weights](regions.md)
 - [Snapshots of a large partition](partition-snapshots.md)
 - [CHECK constraints and RETURNING](constraints.md)
 - [Trades, drops, batches and large values](other-workloads.md)
+- [Restores by ingestion](restore-imports.md)
+- [Unmerged work](unmerged-work.md)
