@@ -89,3 +89,4 @@ versions are measured against it.
 - [Trades, drops, batches and large values](other-workloads.md)
 - [Restores by ingestion](restore-imports.md)
 - [Unmerged work](unmerged-work.md)
+- [The engine inside a node](engine-in-a-node.md)

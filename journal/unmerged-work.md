@@ -12,3 +12,5 @@ These patches have not passed the whole test suite, and are not part of the prod
 | [diagnosis](patches/diagnosis.patch) | `92d0d321` | `system_views`, `admin top`, `admin kill`, tracing and metrics by table |
 
 [Preferred coordinators](preferred-coordinators.md) and [restores by ingestion](restore-imports.md) describe three more.
+
+In three runs on a busy machine at 5,000 operations a second, `engine-tuning` saved a fifth of the peers' TCP segments, and raised the p99 by 0.5 to 1.3 ms. Its effect on CPU time was within the noise.
