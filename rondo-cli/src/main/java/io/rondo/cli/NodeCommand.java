@@ -6,7 +6,6 @@ import io.rondo.server.config.ConfigValues;
 import io.rondo.server.config.NodeConfig;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.security.Security;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -60,9 +59,7 @@ public final class NodeCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        // The JVM would otherwise keep the old address of a peer that has moved for 30 s.
-        Security.setProperty("networkaddress.cache.ttl", "1");
-        Security.setProperty("networkaddress.cache.negative.ttl", "1");
+
         Server server = new Server(loadConfig());
         Runtime.getRuntime().addShutdownHook(new Thread(() -> stopServer(server), "shutdown"));
         try {

@@ -16,6 +16,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
+import java.security.Security;
 import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -47,6 +48,9 @@ public final class RondoCommand {
     private RondoCommand() {}
 
     public static void main(String[] arguments) {
+        // The JVM would otherwise keep the old address of a node that has moved for 30 s, and refuse its certificate.
+        Security.setProperty("networkaddress.cache.ttl", "1");
+        Security.setProperty("networkaddress.cache.negative.ttl", "1");
         // Unlike picocli's default writer, this one reports the errors of System.out.
         PrintWriter output = new PrintWriter(System.out, true, StandardCharsets.UTF_8);
         int exitCode =
