@@ -14,6 +14,7 @@ import io.rondo.membership.gossip.CloneFilter;
 import io.rondo.membership.gossip.Gossiper;
 import io.rondo.membership.gossip.NodeHealth;
 import io.rondo.membership.gossip.ResponseChecker;
+import io.rondo.membership.gossip.TraceExchange;
 import io.rondo.membership.host.CorruptFileException;
 import io.rondo.membership.host.MembershipHost;
 import io.rondo.membership.message.ControlCodec;
@@ -35,6 +36,8 @@ import io.rondo.membership.message.ControlMessage.RevisionReply;
 import io.rondo.membership.message.ControlMessage.RevisionRequest;
 import io.rondo.membership.message.ControlMessage.SurveyReply;
 import io.rondo.membership.message.ControlMessage.SurveyRequest;
+import io.rondo.membership.message.ControlMessage.TraceReply;
+import io.rondo.membership.message.ControlMessage.TraceRequest;
 import io.rondo.membership.message.Envelope;
 import io.rondo.membership.register.RegisterName;
 import io.rondo.membership.register.RegisterWrite;
@@ -95,6 +98,7 @@ public final class Membership {
     private final MoveDriver driver;
     private final RangeRecovery rangeRecovery;
     private final ResponseChecker responseChecker;
+    private final TraceExchange traceExchange;
     private final Set<Hint> recentHints = ConcurrentHashMap.newKeySet();
     private final boolean hasTakenAddress;
     private Scheduler.Timer addressUpdate = Scheduler.Timer.NONE;
@@ -117,6 +121,7 @@ public final class Membership {
         estimator = new ClockEstimator(context, this::startEngines);
         gossiper = new Gossiper(context, registers, estimator, config.seeds(), this::scheduleAddressUpdate);
         joiner = new Joiner(context, config.seeds(), config.replacedNodeId());
+        traceExchange = new TraceExchange(context);
         initClient = new InitClient(context);
         responseChecker = new ResponseChecker(context, gossiper.getTable());
         founder = new Founder(context, registers);
@@ -288,6 +293,10 @@ public final class Membership {
     /** Tells the peers that this node stops with every request answered. Runs {@code callback} once all that are up know it. */
     public void announceDrain(Runnable callback) {
         responseChecker.announceDrain(callback);
+    }
+
+    public void fetchTrace(int nodeId, UUID traceId, Consumer<byte[]> callback) {
+        traceExchange.fetchTrace(nodeId, traceId, callback);
     }
 
     /** Founds a cluster on {@code hosts}. It succeeds without a change if they already form one. */
@@ -465,6 +474,8 @@ public final class Membership {
             case SurveyRequest request -> rangeRecovery.onRequest(envelope, request);
             case SurveyReply reply -> rangeRecovery.onReply(envelope, reply);
             case InitRequest request -> founder.onRequest(envelope, request);
+            case TraceRequest request -> traceExchange.onRequest(envelope, request);
+            case TraceReply reply -> traceExchange.onReply(reply);
             case InitReply reply -> initClient.onReply(reply);
             case ResponseMessage message -> responseChecker.onMessage(envelope, message);
             case IdentityRequest request -> founder.onIdentityRequest(envelope, request);

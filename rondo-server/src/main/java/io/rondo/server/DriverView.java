@@ -29,6 +29,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
@@ -263,6 +264,13 @@ final class DriverView implements ClusterView {
         controlLoop.execute(() -> membership.fetchResponseStatus(origin, status::complete));
         return status.completeOnTimeout(
                 ResponseStatus.UNREACHABLE, RESPONSE_CHECK_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    @Override
+    public CompletableFuture<byte[]> fetchTrace(int nodeId, UUID traceId) {
+        CompletableFuture<byte[]> trace = new CompletableFuture<>();
+        controlLoop.execute(() -> membership.fetchTrace(nodeId, traceId, trace::complete));
+        return trace.completeOnTimeout(new byte[0], RESPONSE_CHECK_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
     }
 
     @Override

@@ -42,7 +42,9 @@ import picocli.CommandLine.Spec;
             CertificatesCommand.class,
             RestoreCommand.class,
             RevokeCommand.class,
-            SettingsCommand.class
+            SettingsCommand.class,
+            TopCommand.class,
+            KillCommand.class
         })
 public final class AdminCommand {
     private static final Duration LISTEN_TIMEOUT = Duration.ofSeconds(30);

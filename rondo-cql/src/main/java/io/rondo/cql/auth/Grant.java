@@ -42,7 +42,10 @@ public record Grant(Permission permission, Resource resource) {
 
     private static boolean isPublic(Grant grant) {
         String keyspace = grant.resource.keyspace();
-        return grant.permission == Permission.SELECT && keyspace != null && SystemSchema.isSystemKeyspace(keyspace);
+        return grant.permission == Permission.SELECT
+                && keyspace != null
+                && SystemSchema.isSystemKeyspace(keyspace)
+                && !keyspace.equals(SystemSchema.VIEWS_KEYSPACE);
     }
 
     private static Stream<Grant> streamRequired(Statement statement, SchemaScope scope) {

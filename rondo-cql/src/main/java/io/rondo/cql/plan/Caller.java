@@ -35,6 +35,9 @@ public interface Caller {
     /** Whether the driver, at its defaults, also resends writes that are not marked as idempotent. */
     boolean resendsAnyWrite();
 
-    /** Whether the client has disconnected. */
+    /** Tells the statistics that the request uses the partition of the row with {@code key}. */
+    default void recordRowKey(byte[] key) {}
+
+    /** Whether the client has disconnected, or an operator has killed its read. */
     boolean isCancelled();
 }

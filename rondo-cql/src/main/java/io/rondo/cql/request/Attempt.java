@@ -3,6 +3,7 @@ package io.rondo.cql.request;
 import static java.util.Objects.requireNonNull;
 
 import io.rondo.cql.CqlException;
+import io.rondo.cql.activity.TraceRecorder;
 import io.rondo.cql.auth.Grant;
 import io.rondo.cql.command.BoundedDatabase;
 import io.rondo.cql.plan.Caller;
@@ -53,6 +54,7 @@ final class Attempt implements Execution, Database {
 
     void setPlanned(PlannedRequest newPlanned) {
         planned = newPlanned;
+        request.setLabel(newPlanned.getLabel());
         preparedColumns = newPlanned instanceof PlannedStatement statement ? statement.getResultColumns() : List.of();
     }
 
@@ -209,13 +211,15 @@ final class Attempt implements Execution, Database {
             new BoundedDatabase(this, Limits.MAX_INPUT_BYTES).submit(command, callback);
         } else {
             isWriteSubmitted = isWrite();
-            request.getEnvironment().database().submit(command, startDatabaseCall(), callback);
+            request.getEnvironment()
+                    .database()
+                    .submit(command, startDatabaseCall(), traceCall("a transaction", callback));
         }
     }
 
     @Override
     public void read(List<Span> spans, Callback<ReadResult> callback) {
-        request.getEnvironment().database().read(spans, startDatabaseCall(), callback);
+        request.getEnvironment().database().read(spans, startDatabaseCall(), traceCall("a read", callback));
     }
 
     @Override
@@ -226,6 +230,11 @@ final class Attempt implements Execution, Database {
     @Override
     public boolean supportsSnapshots() {
         return request.getEnvironment().database().supportsSnapshots();
+    }
+
+    private <T> Callback<T> traceCall(String operation, Callback<T> callback) {
+        TraceRecorder trace = request.findTrace();
+        return trace == null ? callback : trace.traceCall(operation, callback);
     }
 
     /** Returns the deadline of the call. */

@@ -32,6 +32,11 @@ public final class Deadline {
         micros = arrivalMicros + timeoutMicros;
     }
 
+    /** Valid only until the deadline is first paused or extended. */
+    long getArrivalMicros() {
+        return micros - TimeUnit.MILLISECONDS.toMicros(baseTimeoutMillis);
+    }
+
     /** Ends a pause, and returns the monotonic time until which the request may stay in the queue that it now enters. */
     public long enterQueue(Clock clock) {
         if (isStarted) {

@@ -3,6 +3,8 @@ package io.rondo.cql.request;
 import io.rondo.cql.CqlException;
 import io.rondo.cql.StoredValue;
 import io.rondo.cql.TaskScheduler;
+import io.rondo.cql.activity.NodeActivity;
+import io.rondo.cql.activity.TraceStore;
 import io.rondo.cql.auth.AccessControl;
 import io.rondo.cql.horizon.InheritedHorizon;
 import io.rondo.cql.metadata.ResponseTracker;
@@ -33,6 +35,8 @@ record Environment(
         StoredValue<Schema> schema,
         ClusterView cluster,
         SystemTables systemTables,
+        NodeActivity activity,
+        TraceStore traces,
         Clock clock,
         RandomGenerator random,
         TaskScheduler executor,

@@ -40,7 +40,7 @@ record ExecutionStage(
         Table generatedTable =
                 attempt.getPlanned() instanceof PlannedStatement planned ? planned.getGeneratedTable() : null;
         if (generatedTable != null) {
-            return new Offload(JobKind.METADATA, () -> readSystemTable(attempt, plan, generatedTable));
+            return new SystemTableRead(request, plan, generatedTable).startRead();
         }
         if (plan instanceof StatusPlan) {
             return environment.resolveInSchema(ExecutionStage::checkOutcomesComplete, _ -> executePlan(attempt, plan));
@@ -55,14 +55,6 @@ record ExecutionStage(
                     "This node sheds its clients, because " + impairment + "; nothing was applied");
         }
         attempt.markRunning();
-        plan.execute(attempt);
-        return Move.SUSPEND;
-    }
-
-    private Transition readSystemTable(Attempt attempt, Plan plan, Table table) {
-        attempt.setSystemDatabase(environment
-                .systemTables()
-                .getDatabase(table, environment.schema().getSnapshot()));
         plan.execute(attempt);
         return Move.SUSPEND;
     }

@@ -3,6 +3,7 @@ package io.rondo.cql.request;
 import static java.util.Objects.requireNonNull;
 
 import io.rondo.cql.CqlException;
+import io.rondo.cql.activity.StatementLabel;
 import io.rondo.cql.auth.Grant;
 import io.rondo.cql.plan.Plan;
 import io.rondo.cql.planner.Planner;
@@ -14,7 +15,12 @@ import java.util.List;
 import java.util.Set;
 
 /** The statements of a BATCH message, combined into one plan. Immutable. */
-record PlannedBatch(Plan plan, long schemaVersion, List<Grant> requiredGrants, ResultMetadata.Cache metadataCache)
+record PlannedBatch(
+        Plan plan,
+        long schemaVersion,
+        List<Grant> requiredGrants,
+        ResultMetadata.Cache metadataCache,
+        StatementLabel getLabel)
         implements PlannedRequest {
     static PlannedBatch combine(BatchMessage batch, List<PlannedStatement> statements) {
         for (int index = 0; index < statements.size(); index++) {
@@ -23,6 +29,7 @@ record PlannedBatch(Plan plan, long schemaVersion, List<Grant> requiredGrants, R
                     batch.entries.get(index).values().length);
         }
         List<Plan> plans = new ArrayList<>(statements.size());
+        List<StatementLabel> labels = new ArrayList<>();
         Set<Grant> grants = new LinkedHashSet<>();
         for (PlannedStatement statement : statements) {
             if (!(statement.getStatement() instanceof DataStatement.Modification)) {
@@ -30,13 +37,20 @@ record PlannedBatch(Plan plan, long schemaVersion, List<Grant> requiredGrants, R
                         "Statement " + plans.size() + " of the batch is not an INSERT, UPDATE or DELETE");
             }
             plans.add(requireNonNull(statement.getPlan()));
+            if (labels.size() < StatementLabel.Batch.MAX_PART_COUNT && !labels.contains(statement.getLabel())) {
+                labels.add(statement.getLabel());
+            }
             grants.addAll(statement.getRequiredGrants(false));
         }
         long schemaVersion = statements.isEmpty()
                 ? Command.ANY_SCHEMA_VERSION
                 : statements.getFirst().getSchemaVersion();
         return new PlannedBatch(
-                Planner.combine(batch.kind, plans), schemaVersion, List.copyOf(grants), new ResultMetadata.Cache());
+                Planner.combine(batch.kind, plans),
+                schemaVersion,
+                List.copyOf(grants),
+                new ResultMetadata.Cache(),
+                new StatementLabel.Batch(labels));
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.rondo.cql.request;
 
+import io.rondo.cql.activity.StatementLabel;
 import io.rondo.cql.auth.Grant;
 import io.rondo.cql.plan.Plan;
 import java.util.List;
@@ -19,4 +20,8 @@ sealed interface PlannedRequest permits PlannedStatement, PlannedBatch, PlannedL
     ResultMetadata.Cache getMetadataCache();
 
     boolean isWrite();
+
+    default StatementLabel getLabel() {
+        return StatementLabel.UNPLANNED;
+    }
 }

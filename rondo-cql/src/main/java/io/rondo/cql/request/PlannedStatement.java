@@ -4,6 +4,8 @@ import com.datastax.oss.protocol.internal.response.result.Prepared;
 import com.datastax.oss.protocol.internal.response.result.RowsMetadata;
 import io.rondo.cql.CqlException;
 import io.rondo.cql.StoredValue;
+import io.rondo.cql.activity.StatementLabel;
+import io.rondo.cql.activity.TableName;
 import io.rondo.cql.auth.Grant;
 import io.rondo.cql.plan.Plan;
 import io.rondo.cql.planner.Planner;
@@ -32,6 +34,7 @@ final class PlannedStatement implements PlannedRequest {
     private final @Nullable Plan plan;
     private final @Nullable Table generatedTable;
     private final Set<Table> tables;
+    private final StatementLabel label;
     private final List<Grant> requiredGrants;
     private final List<ColumnSpec> resultColumns;
     private final boolean mayBeRedefined;
@@ -61,6 +64,7 @@ final class PlannedStatement implements PlannedRequest {
         sharedBytes = scope.getSharedBytes();
         requiredGrants = Grant.getRequired(parsed.statement(), scope);
         tables = scope.getUsedTables();
+        label = new StatementLabel.Single(parsed.redactedText(), TableName.listNames(tables), !isWrite());
         if (isWrite() && tables.stream().anyMatch(table -> SystemSchema.isSystemKeyspace(table.keyspace()))) {
             throw CqlException.unauthorized("System tables can only be read, with a plain SELECT");
         }
@@ -72,6 +76,11 @@ final class PlannedStatement implements PlannedRequest {
         mayBeRedefined = scope.mayHaveChangedSelectorType()
                 || tables.stream().anyMatch(schema.value().history()::mayBeRedefined);
         hasKnownResultColumns = !mayBeRedefined && hasFixedResultColumns();
+    }
+
+    @Override
+    public StatementLabel getLabel() {
+        return label;
     }
 
     StatementSource getSource() {

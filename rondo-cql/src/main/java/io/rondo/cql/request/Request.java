@@ -4,6 +4,8 @@ import com.datastax.oss.protocol.internal.Message;
 import com.datastax.oss.protocol.internal.response.error.Unprepared;
 import io.rondo.cql.CqlException;
 import io.rondo.cql.StoredValue;
+import io.rondo.cql.activity.RequestActivity;
+import io.rondo.cql.activity.TraceRecorder;
 import io.rondo.cql.auth.AccessControl;
 import io.rondo.cql.auth.Identity;
 import io.rondo.cql.driver.DriverTrait;
@@ -23,7 +25,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** What a client has sent, and the state of that request in the {@link RequestPipeline}. One thread at a time works on it. */
-final class Request implements Caller {
+final class Request extends RequestActivity implements Caller {
     private static final int UUID_BYTES = 16;
 
     private final RequestPipeline pipeline;
@@ -46,6 +48,7 @@ final class Request implements Caller {
             Session.Snapshot arrival,
             Deadline deadline,
             RequestFrame frame) {
+        super(session.getActivity(), deadline.getArrivalMicros());
         this.pipeline = pipeline;
         this.session = session;
         this.arrival = arrival;
@@ -79,6 +82,10 @@ final class Request implements Caller {
 
     void setStage(Stage newStage) {
         stage = newStage;
+        TraceRecorder trace = findTrace();
+        if (trace != null) {
+            trace.addStep("Entering the stage " + newStage);
+        }
     }
 
     /** See {@link RequestPipeline#runFrom}. */
@@ -125,7 +132,7 @@ final class Request implements Caller {
 
     @Override
     public boolean isCancelled() {
-        return session.isClosed();
+        return session.isClosed() || isKilled();
     }
 
     RequestFrame getFrame() {
@@ -158,7 +165,13 @@ final class Request implements Caller {
         return preparedId;
     }
 
-    int getStreamId() {
+    @Override
+    protected long estimateCostNanos() {
+        return costMeter.getCostNanos();
+    }
+
+    @Override
+    public int getStreamId() {
         return frame.streamId();
     }
 
@@ -209,6 +222,7 @@ final class Request implements Caller {
         if (!hasResponse) {
             hasResponse = true;
             attempt.discardResult();
+            recordEnd(attempt.findError());
             costMeter.finishMetering(attempt.findError() == null);
             if (resendStage != null || response instanceof Unprepared) {
                 getResendStage().recordResponse(response);

@@ -54,6 +54,10 @@ final class RequestCostMeter implements CostMeter {
         predictor = statementPredictor;
     }
 
+    long getCostNanos() {
+        return totalNanos + computationNanos;
+    }
+
     boolean isExpensive() {
         return job != null || expectedNanos > 0 || totalNanos >= Costs.MIN_EXPENSIVE_NANOS;
     }

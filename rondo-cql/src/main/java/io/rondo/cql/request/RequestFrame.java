@@ -17,6 +17,7 @@ public record RequestFrame(
         byte @Nullable [] requestId,
         byte @Nullable [] requestToken,
         byte @Nullable [] requestMode,
+        boolean isTraced,
         Message message) {
     public static final String REQUEST_ID_KEY = "request-id";
     public static final String REQUEST_TOKEN_KEY = "request-token";

@@ -6,6 +6,9 @@ import com.datastax.oss.protocol.internal.response.Event;
 import io.rondo.cql.CqlException;
 import io.rondo.cql.StoredValue;
 import io.rondo.cql.TaskScheduler;
+import io.rondo.cql.activity.ClientActivity;
+import io.rondo.cql.activity.NodeActivity;
+import io.rondo.cql.activity.TraceStore;
 import io.rondo.cql.auth.AccessControl;
 import io.rondo.cql.driver.DriverTrait;
 import io.rondo.cql.history.CoordinatorId;
@@ -52,6 +55,8 @@ public final class RequestProcessor {
                 new StoredValue<>(host.schemaRegister(), new SchemaCodec(), executor),
                 cluster,
                 new SystemTables(cluster, clock),
+                new NodeActivity(clock),
+                new TraceStore(cluster, clock, host.random(), localOrigin.nodeId()),
                 clock,
                 host.random(),
                 executor,
@@ -132,6 +137,14 @@ public final class RequestProcessor {
         return environment.clock();
     }
 
+    public NodeActivity getActivity() {
+        return environment.activity();
+    }
+
+    public TraceStore getTraces() {
+        return environment.traces();
+    }
+
     public boolean requiresLogin() {
         return environment.accessControl() != null;
     }
@@ -147,14 +160,19 @@ public final class RequestProcessor {
     }
 
     /** Creates the state of a new connection. */
-    public Session openSession(Session.Responder responder) {
-        return new Session(responder, environment.random().nextLong());
+    public Session openSession(Session.Responder responder, ClientActivity activity) {
+        return new Session(responder, environment.random().nextLong(), activity);
     }
 
     /** Starts the request in {@code frame}. The session's responder gets exactly one response. */
     public void process(Session session, Session.Snapshot arrival, Deadline deadline, RequestFrame frame) {
         session.getChannel().recordFrame(frame.streamId(), environment.clock().getMonotonicMicros());
-        pipeline.runFrom(new Request(pipeline, session, arrival, deadline, frame), Stage.AUTHENTICATE);
+        Request request = new Request(pipeline, session, arrival, deadline, frame);
+        request.recordStart(
+                frame.isTraced() && (!requiresLogin() || session.isLoggedIn())
+                        ? environment.traces().startTrace(deadline.getArrivalMicros())
+                        : null);
+        pipeline.runFrom(request, Stage.AUTHENTICATE);
     }
 
     /** The number of Overloaded errors with {@code reason} that clients were sent. */

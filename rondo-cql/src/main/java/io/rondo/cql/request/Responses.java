@@ -39,7 +39,10 @@ final class Responses {
         Attempt attempt = request.getAttempt();
         CqlException error = attempt.findError();
         if (error != null) {
-            return toError(error, getKnownConsistency(request.getMessage()), environment);
+            // Drivers do not retry after Invalid.
+            CqlException reported =
+                    request.isKilled() ? CqlException.invalid("An operator has killed the request") : error;
+            return toError(reported, getKnownConsistency(request.getMessage()), environment);
         }
         if (!(attempt.getResult() instanceof Result.Rows rows)) {
             return com.datastax.oss.protocol.internal.response.result.Void.INSTANCE;

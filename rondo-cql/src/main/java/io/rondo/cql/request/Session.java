@@ -3,6 +3,7 @@ package io.rondo.cql.request;
 import static java.util.Objects.requireNonNull;
 
 import com.datastax.oss.protocol.internal.Message;
+import io.rondo.cql.activity.ClientActivity;
 import io.rondo.cql.auth.AccessControl;
 import io.rondo.cql.auth.Identity;
 import io.rondo.cql.driver.Driver;
@@ -48,6 +49,7 @@ public final class Session {
 
     private final Responder responder;
     private final long connectionId;
+    private final ClientActivity activity;
     private final Map<PreparedStatement.Key, Preparation> preparations = new ConcurrentHashMap<>();
     private final Set<PreparedStatement.Key> executedStatements = new HashSet<>();
     private final Map<PreparedStatement.Key, byte[]> unknownIds = new ConcurrentHashMap<>();
@@ -65,13 +67,19 @@ public final class Session {
     private int awaitedPreparationCount;
     private long preparationRequestMicros;
 
-    Session(Responder responder, long connectionId) {
+    Session(Responder responder, long connectionId, ClientActivity activity) {
+        this.activity = activity;
         this.connectionId = connectionId;
         this.responder = responder;
     }
 
+    public ClientActivity getActivity() {
+        return activity;
+    }
+
     public void markClosed() {
         isClosed = true;
+        activity.recordClose();
     }
 
     boolean isClosed() {
@@ -94,6 +102,7 @@ public final class Session {
 
     void setIdentity(Identity identity) {
         this.identity = identity;
+        activity.setRole(identity.getName());
     }
 
     public Snapshot getSnapshot() {
@@ -198,6 +207,7 @@ public final class Session {
     }
 
     synchronized void setKeyspace(String keyspace) {
+        activity.setKeyspace(keyspace);
         snapshot = new Snapshot(keyspace, snapshot.preparationCount());
     }
 

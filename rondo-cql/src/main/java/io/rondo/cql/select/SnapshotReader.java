@@ -100,6 +100,9 @@ final class SnapshotReader implements Callback<ReadResult> {
     }
 
     void start() {
+        if (!spans.isEmpty()) {
+            execution.getCaller().recordRowKey(spans.getFirst().start());
+        }
         if (spans.isEmpty()) {
             onSuccess(new ReadResult(List.of(), 0, 0));
         } else if (execution.getCostMeter().predictExpensive(spans.getFirst().getFirstToken(), estimateKnownCost())) {

@@ -1,7 +1,7 @@
 package io.rondo.cql.syntax;
 
 /** A statement, and the number of its bind markers and tokens. */
-public record ParsedStatement(Statement statement, int markerCount, int tokenCount) {
+public record ParsedStatement(Statement statement, int markerCount, int tokenCount, String redactedText) {
     /** The heap size of ANTLR's parse tree. */
     public static final int PARSING_BYTES_PER_TOKEN = 512;
 

@@ -56,7 +56,8 @@ public final class StatementParser {
             throw CqlException.invalid(
                     "The statement has " + parser.markerCount + " bind markers; the limit is " + MAX_MARKER_COUNT);
         }
-        return new ParsedStatement(statement, parser.markerCount, tokenCount);
+        return new ParsedStatement(
+                statement, parser.markerCount, tokenCount, RedactedText.formatTokens(parser.getTokenStream()));
     }
 
     static CqlParser createParser(String text) {

@@ -87,4 +87,9 @@ public interface ClusterView {
 
     /** Calls {@code listener} with a peer's client address, on any thread, after {@link #getPeers} shows the change. */
     void addListener(BiConsumer<Change, InetSocketAddress> listener);
+
+    /** The encoded trace that the node {@code nodeId} has under {@code traceId}. Empty if it has none or does not answer. */
+    default CompletableFuture<byte[]> fetchTrace(int nodeId, UUID traceId) {
+        return CompletableFuture.completedFuture(new byte[0]);
+    }
 }

@@ -33,7 +33,7 @@ final class SystemRows {
 
     Stream<Map<String, Object>> getRows(Table table) {
         Stream<Keyspace> keyspaces = SystemSchema.getAllKeyspaces(schema.value())
-                .filter(keyspace -> keyspace.name().equals(SystemSchema.VIRTUAL_KEYSPACE)
+                .filter(keyspace -> SystemSchema.isVirtualKeyspace(keyspace.name())
                         == table.keyspace().equals(SystemSchema.VIRTUAL_KEYSPACE));
         return switch (table.name()) {
             case "local" -> Stream.of(describeNode(cluster.getLocalNode(), schema.version()));

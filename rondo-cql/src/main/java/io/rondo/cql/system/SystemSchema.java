@@ -27,6 +27,9 @@ public final class SystemSchema {
     /** Drivers choose their schema queries by this Cassandra version. */
     static final String RELEASE_VERSION = "5.0.2";
 
+    public static final String VIEWS_KEYSPACE = "system_views";
+    public static final String TRACES_KEYSPACE = "system_traces";
+
     static final String VIRTUAL_KEYSPACE = "system_virtual_schema";
     static final Schema SCHEMA = loadSchema();
 
@@ -34,6 +37,10 @@ public final class SystemSchema {
 
     public static boolean isSystemKeyspace(String name) {
         return SCHEMA.keyspaces().containsKey(name);
+    }
+
+    static boolean isVirtualKeyspace(String name) {
+        return name.equals(VIRTUAL_KEYSPACE) || name.equals(VIEWS_KEYSPACE);
     }
 
     /** A scope of the system keyspaces and those of {@code userSchema}. */
@@ -70,7 +77,7 @@ public final class SystemSchema {
 
     private static Schema loadSchema() {
         Schema schema = Schema.EMPTY;
-        for (String name : List.of("system", "system_schema", VIRTUAL_KEYSPACE)) {
+        for (String name : List.of("system", "system_schema", VIRTUAL_KEYSPACE, VIEWS_KEYSPACE, TRACES_KEYSPACE)) {
             schema = schema.withKeyspace(new Keyspace(name));
         }
         try (InputStream input = requireNonNull(SystemSchema.class.getResourceAsStream("tables.cql"))) {

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Stream;
 
 /**
  * Generates a system table by inserting its rows into a {@link MemoryDatabase}, so that an ordinary SELECT plan serves
@@ -59,9 +60,14 @@ public final class SystemTables {
     }
 
     private Database generateDatabase(Table table, StoredValue.Snapshot<Schema> schema) {
+        return createDatabase(table, new SystemRows(cluster, schema).getRows(table));
+    }
+
+    /** A database that holds {@code rows}, which are Java values by column name. */
+    public Database createDatabase(Table table, Stream<Map<String, Object>> rows) {
         MemoryExecution loader = new MemoryExecution(new MemoryDatabase(clock), clock, new byte[0][], null);
         SchemaScope scope = new SchemaScope(SystemSchema.SCHEMA, table.keyspace());
-        new SystemRows(cluster, schema).getRows(table).forEach(row -> {
+        rows.forEach(row -> {
             LowPriorityThread.pauseIfDue();
             Planner.plan(createInsert(table, row), 0, scope).execute(loader);
         });
@@ -88,7 +94,7 @@ public final class SystemTables {
     private static Expression toExpression(Object value) {
         return switch (value) {
             case String text -> new Literal(Literal.Kind.STRING, text);
-            case Integer number -> new Literal(Literal.Kind.INTEGER, number.toString());
+            case Integer _, Long _ -> new Literal(Literal.Kind.INTEGER, value.toString());
             case Boolean flag -> new Literal(Literal.Kind.BOOLEAN, flag.toString());
             case UUID uuid -> new Literal(Literal.Kind.UUID, uuid.toString());
             case byte[] bytes -> new Literal(Literal.Kind.BLOB, HexFormat.of().formatHex(bytes));

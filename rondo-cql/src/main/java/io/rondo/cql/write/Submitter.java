@@ -98,6 +98,10 @@ final class Submitter {
                     "REQUEST_ID cannot be computed from now(), uuid() or the current time, because a resend would have"
                             + " another ID; bind a time-based UUID instead");
         }
+        if (!program.rows().isEmpty()) {
+            execution.getCaller().recordRowKey(program.rows().getFirst().key());
+            execution.getCaller().recordRowKey(program.rows().getLast().key());
+        }
         long knownNanos = Costs.estimateWrite(tokens.length, program.countRows(), countBytes(execution.getValues()));
         ResultCallback callback = new ResultCallback(execution, CqlException::ofWriteFailure, formatter);
         callback.setResultContext(program.resultContext());

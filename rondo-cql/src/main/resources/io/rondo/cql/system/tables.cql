@@ -88,3 +88,26 @@ CREATE TABLE system_virtual_schema.columns (
     keyspace_name text, table_name text, column_name text, clustering_order text, column_name_bytes blob, kind text,
     position int, type text,
     PRIMARY KEY (keyspace_name, table_name, column_name));
+
+CREATE TABLE system_views.clients (
+    address inet, port int, connection_stage text, driver_name text, driver_version text, error_count bigint,
+    hostname text, keyspace_name text, protocol_version int, request_count bigint, ssl_enabled boolean,
+    total_micros bigint, username text,
+    PRIMARY KEY (address, port));
+
+CREATE TABLE system_views.queries (
+    thread_id text PRIMARY KEY, client text, queued_micros bigint, running_micros bigint, table_names text, task text,
+    username text);
+
+CREATE TABLE system_views.statements (
+    statement text, table_names text, calls bigint, errors bigint, max_micros bigint, p50_micros bigint,
+    p99_micros bigint, p999_micros bigint, total_micros bigint,
+    PRIMARY KEY (statement, table_names));
+
+CREATE TABLE system_traces.sessions (
+    session_id uuid PRIMARY KEY, client inet, command text, coordinator inet, coordinator_port int, duration int,
+    parameters map<text, text>, request text, started_at timestamp);
+
+CREATE TABLE system_traces.events (
+    session_id uuid, event_id timeuuid, activity text, source inet, source_elapsed int, source_port int, thread text,
+    PRIMARY KEY (session_id, event_id));

@@ -4,6 +4,7 @@ import io.rondo.membership.state.ClusterState;
 import io.rondo.membership.state.Node;
 import io.rondo.protocol.api.WriteOrigin;
 import io.rondo.protocol.api.WriteOrigin.ResponseStatus;
+import java.util.UUID;
 import java.util.function.Consumer;
 
 /** Called on the membership thread. */
@@ -36,4 +37,9 @@ public interface MembershipListener {
 
     /** A condition that the operator should see, such as a wrong clock or a refused join. */
     void onWarning(String message);
+
+    /** This node's trace of a client request, or no bytes if it has none with {@code traceId}. */
+    default byte[] encodeTrace(UUID traceId) {
+        return new byte[0];
+    }
 }

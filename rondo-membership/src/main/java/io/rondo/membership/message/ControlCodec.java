@@ -22,6 +22,8 @@ import io.rondo.membership.message.ControlMessage.RevisionReply;
 import io.rondo.membership.message.ControlMessage.RevisionRequest;
 import io.rondo.membership.message.ControlMessage.SurveyReply;
 import io.rondo.membership.message.ControlMessage.SurveyRequest;
+import io.rondo.membership.message.ControlMessage.TraceReply;
+import io.rondo.membership.message.ControlMessage.TraceRequest;
 import io.rondo.membership.state.AdminResult;
 import io.rondo.membership.state.ClusterParameters;
 import io.rondo.membership.state.Encoding;
@@ -213,7 +215,18 @@ public final class ControlCodec {
                                     .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, Math::max)))),
             new Format<>(DrainAcknowledgement.class, (_, _) -> {}, _ -> new DrainAcknowledgement()),
             RETIRED_FORMAT,
-            RETIRED_FORMAT);
+            RETIRED_FORMAT,
+            new Format<>(
+                    TraceRequest.class,
+                    (buffer, request) -> Encoding.writeUuid(buffer, request.traceId()),
+                    buffer -> new TraceRequest(Encoding.readUuid(buffer))),
+            new Format<>(
+                    TraceReply.class,
+                    (buffer, reply) -> {
+                        Encoding.writeUuid(buffer, reply.traceId());
+                        Wire.writeBytes(buffer, reply.trace());
+                    },
+                    buffer -> new TraceReply(Encoding.readUuid(buffer), Wire.readBytes(buffer))));
 
     private static final List<Class<?>> TYPES =
             FORMATS.stream().<Class<?>>map(Format::type).toList();

@@ -117,4 +117,9 @@ public sealed interface ControlMessage {
     record DrainNotice(Map<Integer, Integer> incarnations) implements ResponseMessage {}
 
     record DrainAcknowledgement() implements ResponseMessage {}
+
+    record TraceRequest(UUID traceId) implements ControlMessage {}
+
+    /** {@code trace} is empty if the sender has none with that ID. */
+    record TraceReply(UUID traceId, byte[] trace) implements ControlMessage {}
 }

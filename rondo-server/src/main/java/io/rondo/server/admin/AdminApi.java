@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import io.rondo.cql.request.RoleCommands;
 import io.rondo.membership.Membership;
 import io.rondo.membership.clock.StepMode;
@@ -49,6 +50,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The paths of the HTTP interface. Its methods block, so they do not run on an event loop. */
@@ -104,10 +106,7 @@ public final class AdminApi {
                 new HttpAnswer(
                         HttpResponseStatus.OK,
                         NodeMetrics.CONTENT_TYPE,
-                        metrics.scrape(
-                                        localNode.getStatus(),
-                                        localNode.findArchiveService().stream().flatMap(ArchiveMetrics::collectMetrics),
-                                        isAuthenticated)
+                        metrics.scrape(localNode.getStatus(), collectServiceMetrics(isAuthenticated), isAuthenticated)
                                 .getBytes(UTF_8));
             case "GET /health" -> reportHealth();
             case "GET /admin/status" -> reportIfMember(membership.createReport(), ClusterStatus::fromReport);
@@ -134,6 +133,14 @@ public final class AdminApi {
                 reportIfMember(
                         membership.getState(),
                         state -> PolicyStatus.fromPolicy(state.policy(), localNode.getConfiguredSettings()));
+            case "POST /admin/top" ->
+                runServiceOperation(
+                        localNode.findActivityService(),
+                        service -> service.collectTop(parseBody(body, ActivityService.TopRequest.class)));
+            case "POST /admin/kill" ->
+                runServiceOperation(
+                        localNode.findActivityService(),
+                        service -> service.killTarget(parseBody(body, ActivityService.KillRequest.class)));
             case "POST /admin/revoke" -> updatePolicy(parseBody(body, RevocationRequest.class));
             case "POST /admin/settings" -> updatePolicy(parseBody(body, SettingsRequest.class));
             case "POST /admin/reload-faults" -> reloadFaults();
@@ -175,6 +182,14 @@ public final class AdminApi {
             case "POST /admin/archive/stop" -> setArchive(null);
             default -> HttpAnswer.ofRefusal(HttpResponseStatus.NOT_FOUND, "no such operation: " + method + " " + path);
         };
+    }
+
+    /** The names of tables need a certificate. */
+    private Stream<MetricSnapshot> collectServiceMetrics(boolean isAuthenticated) {
+        return Stream.concat(
+                localNode.findArchiveService().stream().flatMap(ArchiveMetrics::collectMetrics),
+                localNode.findActivityService().filter(_ -> isAuthenticated).stream()
+                        .flatMap(ActivityService::collectTableMetrics));
     }
 
     private HttpAnswer reportHealth() {

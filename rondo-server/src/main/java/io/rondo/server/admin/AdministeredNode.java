@@ -21,6 +21,9 @@ public interface AdministeredNode {
     /** Empty until the node serves clients, and if they need not log in. */
     Optional<RoleCommands> findRoleCommands();
 
+    /** Empty until the node serves clients. */
+    Optional<ActivityService> findActivityService();
+
     /** Empty until the engines have started. */
     Optional<BackupService> findBackupService();
 

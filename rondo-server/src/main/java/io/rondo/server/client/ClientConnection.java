@@ -130,7 +130,10 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
         this.channel = channel;
         this.loop = loop;
         this.processor = processor;
-        session = processor.openSession(this);
+        InetSocketAddress clientAddress =
+                channel.remoteAddress() instanceof InetSocketAddress remote ? remote : new InetSocketAddress(0);
+        session = processor.openSession(
+                this, processor.getActivity().addClient(loop, loop::isCurrent, clientAddress, channel::close));
         requestTimeoutMicros = TimeUnit.MICROSECONDS.convert(limits.requestTimeout());
         this.limits = limits;
         this.admission = admission;
@@ -419,7 +422,13 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
     private void encodeFrame(int streamId, Message response, List<String> warnings, ByteBuf buffer) {
         int start = buffer.writerIndex();
         try {
-            Frames.encode(streamId, response, warnings, handshake.usesCompression(), buffer);
+            Frames.encode(
+                    streamId,
+                    session.getActivity().takeTraceId(streamId),
+                    response,
+                    warnings,
+                    handshake.usesCompression(),
+                    buffer);
         } catch (RuntimeException e) {
             // The request may have been applied, so no error would be truthful.
             buffer.writerIndex(start);

@@ -30,8 +30,10 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.stream.Collectors;
 import net.jpountz.lz4.LZ4Factory;
+import org.jspecify.annotations.Nullable;
 
 /** Decodes request frames and encodes response frames, with optional LZ4 compression of their bodies. */
 final class Frames {
@@ -87,14 +89,22 @@ final class Frames {
 
     /** Appends a response frame to {@code output}. */
     static void encode(
-            int streamId, Message response, List<String> warnings, boolean allowsCompression, ByteBuf output) {
+            int streamId,
+            @Nullable UUID traceId,
+            Message response,
+            List<String> warnings,
+            boolean allowsCompression,
+            ByteBuf output) {
         int start = output.writerIndex();
         // Writing the length afterwards saves a pass over the message.
         output.writeByte(V4 | RESPONSE_BIT)
-                .writeByte(warnings.isEmpty() ? 0 : FrameFlag.WARNING)
+                .writeByte((warnings.isEmpty() ? 0 : FrameFlag.WARNING) | (traceId == null ? 0 : FrameFlag.TRACING))
                 .writeShort(streamId)
                 .writeByte(response.opcode)
                 .writeInt(0);
+        if (traceId != null) {
+            output.writeLong(traceId.getMostSignificantBits()).writeLong(traceId.getLeastSignificantBits());
+        }
         if (!warnings.isEmpty()) {
             ByteBufPrimitives.INSTANCE.writeStringList(warnings, output);
         }
@@ -164,7 +174,8 @@ final class Frames {
                 yield decoder.decode(frame, ByteBufPrimitives.INSTANCE);
             }
         };
-        return new RequestFrame(streamId, byteCount, requestId, requestToken, requestMode, message);
+        return new RequestFrame(
+                streamId, byteCount, requestId, requestToken, requestMode, (flags & FrameFlag.TRACING) != 0, message);
     }
 
     private static Map<Integer, Message.Codec> indexByOpcode(Message.Codec... codecs) {

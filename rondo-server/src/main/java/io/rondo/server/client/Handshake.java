@@ -87,6 +87,7 @@ final class Handshake {
         }
         usesCompression = compression != null;
         session.setDriver(Driver.identify(startup.options, hasAskedForOptions, clientAddress));
+        session.getActivity().setStartupOptions(startup.options, requiresLogin);
         isStarted = true;
         return requiresLogin ? new Authenticate(AUTHENTICATOR) : new Ready();
     }

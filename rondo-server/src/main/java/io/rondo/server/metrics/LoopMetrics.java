@@ -1,6 +1,5 @@
 package io.rondo.server.metrics;
 
-import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.host.Event;
 import io.rondo.protocol.host.Observer;
 import io.rondo.protocol.txn.Dependencies;
@@ -10,17 +9,13 @@ import io.rondo.server.loop.EventLoop;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The measurements of one engine, and its slow-request log. Only its event loop records; any thread reads. */
+/** The measurements of one engine. Only its event loop records; any thread reads. */
 public final class LoopMetrics implements Observer {
     private static final Logger LOGGER = LoggerFactory.getLogger(LoopMetrics.class);
-    private static final Logger SLOW_REQUEST_LOGGER = LoggerFactory.getLogger("io.rondo.SlowRequests");
-    private static final long MIN_LOG_INTERVAL_MICROS = 1_000_000;
 
-    private volatile long slowRequestMicros;
     private final AtomicLongArray eventCounts = new AtomicLongArray(Event.values().length);
     private final LoopHistogram readLatencyMicros = new LoopHistogram(6, 21);
     private final LoopHistogram writeLatencyMicros = new LoopHistogram(6, 21);
@@ -29,12 +24,6 @@ public final class LoopMetrics implements Observer {
     private final HotTokens hotTokens = new HotTokens();
     private final AtomicLong replicaDifferenceCount = new AtomicLong();
     private volatile int maxDependencyCount;
-    private long nextLogMicros;
-    private long unloggedCount;
-
-    public LoopMetrics(long slowRequestMicros) {
-        this.slowRequestMicros = slowRequestMicros;
-    }
 
     @Override
     public void onEvent(Event event, int count) {
@@ -73,27 +62,11 @@ public final class LoopMetrics implements Observer {
     }
 
     /** Records a request that ends now. */
-    public void recordRequest(RequestKind kind, long token, long startMicros, @Nullable Failure failure) {
+    public void recordRequest(RequestKind kind, long token, long startMicros) {
         long nowMicros = EventLoop.getMonotonicMicros();
         long latencyMicros = nowMicros - startMicros;
         getLatencyMicros(kind).record(latencyMicros);
         hotTokens.record(token, nowMicros);
-        if (latencyMicros < slowRequestMicros) {
-            return;
-        }
-        if (nowMicros < nextLogMicros) {
-            unloggedCount++;
-            return;
-        }
-        SLOW_REQUEST_LOGGER.warn(
-                "kind={} token={} latency_ms={} outcome={} unlogged_slow_requests={}",
-                kind,
-                token,
-                latencyMicros / 1000,
-                failure == null ? "OK" : failure,
-                unloggedCount);
-        unloggedCount = 0;
-        nextLogMicros = nowMicros + MIN_LOG_INTERVAL_MICROS;
     }
 
     public long getRequestCount() {

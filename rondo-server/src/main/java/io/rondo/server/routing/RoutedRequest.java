@@ -88,7 +88,7 @@ abstract class RoutedRequest<T> implements Runnable, Callback<T> {
     }
 
     private void sendBack() {
-        route.metrics().recordRequest(kind, token, startMicros, failure);
+        route.metrics().recordRequest(kind, token, startMicros);
         callbackLoop.execute(this);
     }
 

@@ -39,8 +39,7 @@ class RoutedRequestTest {
         EventLoop loop = new EventLoop("test-loop", reportedFailure::completeExceptionally);
         loop.start();
         try {
-            var route = new RoutedRequest.Route(
-                    LoopRuntime.SYSTEM, loop, new LoopMetrics(Long.MAX_VALUE), new ResultsInTransit(1));
+            var route = new RoutedRequest.Route(LoopRuntime.SYSTEM, loop, new LoopMetrics(), new ResultsInTransit(1));
             new RoutedRequest<>(route, RequestKind.READ, 1, deadlineMicros, callback) {
                 @Override
                 void start(long homeToken, long requestDeadlineMicros) {

@@ -35,11 +35,7 @@ public final class SimulatedServer {
         loops = new SimulatedLoops(process);
         long timeoutMicros = environment.parameters().settings().requestTimeoutMicros();
         RoutingDatabase database = new RoutingDatabase(
-                loops,
-                process.getLoops().stream()
-                        .map(_ -> new LoopMetrics(Long.MAX_VALUE))
-                        .toList(),
-                timeoutMicros);
+                loops, process.getLoops().stream().map(_ -> new LoopMetrics()).toList(), timeoutMicros);
         database.setEngines(loops);
         TaskScheduler threads = new SimulatedThreads();
         RequestProcessor processor = new RequestProcessor(new RequestHost(
