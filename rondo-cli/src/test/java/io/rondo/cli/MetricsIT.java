@@ -36,9 +36,7 @@ class MetricsIT {
         // SecurityIT checks this one, which needs TLS.
         names.remove("rondo_certificate_expiry_timestamp_seconds");
         try (TestCluster cluster = new TestCluster(directory)) {
-            cluster.start("--nodes 1 --set slow_request_ms=600000");
-            TestCluster.runSuccessfully(
-                    "admin", "settings", "--host", cluster.getHost(1), "--set", "slow_request_ms=1");
+            cluster.start("--nodes 1 --set slow_request_ms=1");
             try (CqlSession session = cluster.connect(1)) {
                 Runnable check = () -> await().atMost(TestCluster.TIMEOUT)
                         .untilAsserted(() -> assertThat(scrape(cluster))
@@ -51,7 +49,9 @@ class MetricsIT {
                 session.execute("INSERT INTO large.notes (k, note) VALUES (1, ?)", "secret".repeat(500_000));
             }
             assertThat(cluster.readLog(1))
-                    .containsPattern("SlowRequests: kind=WRITE token=-?\\d+ latency_ms=\\d+ outcome=OK")
+                    .containsPattern(
+                            "SlowRequests: latency_ms=\\d+ outcome=OK client=127[0-9.:]+ role=anonymous table=large.notes"
+                                    + " token=-4069959284402364209 .* statement=INSERT INTO large.notes")
                     .doesNotContain("secret");
         }
     }

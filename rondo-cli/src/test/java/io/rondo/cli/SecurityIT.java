@@ -96,11 +96,11 @@ class SecurityIT {
                     session.execute("SELECT * FROM hot.players WHERE id = 1");
                 }
                 assertThat(readMetrics(TlsContexts.loadClientContext(adminDirectory)))
-                        .contains("{token=");
+                        .contains("{token=", "table=\"players\"");
             });
             assertThat(readMetrics(createAnonymousContext()))
                     .contains("rondo_lagging_ranges")
-                    .doesNotContain("{token=");
+                    .doesNotContain("{token=", "players");
         }
     }
 

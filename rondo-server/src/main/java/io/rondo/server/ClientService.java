@@ -23,6 +23,7 @@ import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.api.WriteOrigin;
 import io.rondo.protocol.api.WriteOrigin.ResponseStatus;
 import io.rondo.protocol.host.StorageUsage;
+import io.rondo.server.admin.ActivityService;
 import io.rondo.server.client.ClientInitializer;
 import io.rondo.server.client.ClientLimits;
 import io.rondo.server.config.CurrentSettings;
@@ -36,6 +37,7 @@ import java.net.InetSocketAddress;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -123,6 +125,9 @@ final class ClientService {
         PeriodicTask sweep = new PeriodicTask(loops.getControlLoop(), this::runSweepStep);
         currentSettings.addListener(settings -> {
             sweep.setInterval(settings.sweepIntervalMicros());
+            processor
+                    .getActivity()
+                    .setSlowLog(settings.slowRequestMicros(), LoggerFactory.getLogger("io.rondo.SlowRequests")::warn);
             initializer.getConnectionLimit().setMaxCount(settings.maxClientConnections());
         });
         listener = Sockets.listen(loops.getControlLoop(), loops.getEngineLoops(), address, new ChannelInitializer<>() {
@@ -159,6 +164,14 @@ final class ClientService {
     /** Empty if clients need not log in. Thread-safe. */
     Optional<RoleCommands> findRoleCommands() {
         return processor.findRoleCommands();
+    }
+
+    ActivityService getActivityService() {
+        return new ActivityService(processor.getActivity(), processor::getSchema);
+    }
+
+    byte[] encodeTrace(UUID traceId) {
+        return processor.getTraces().encodeLocalTrace(traceId);
     }
 
     ClientInitializer getInitializer() {

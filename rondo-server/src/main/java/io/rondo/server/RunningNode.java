@@ -34,6 +34,7 @@ import io.rondo.protocol.backup.RestoreCommand;
 import io.rondo.protocol.host.Event;
 import io.rondo.protocol.ring.RangeStatus;
 import io.rondo.protocol.state.ScrubCursor;
+import io.rondo.server.admin.ActivityService;
 import io.rondo.server.admin.AdminApi;
 import io.rondo.server.admin.AdministeredNode;
 import io.rondo.server.admin.CopyComparison;
@@ -82,6 +83,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -162,12 +164,9 @@ final class RunningNode implements MembershipListener, AdministeredNode {
                 config.faultFile(), config.getDescriptor().address().host());
         storage.getDiskDelay().setSource(faults::getDiskDelayMicros);
         observations = loadObservations();
-        loopMetrics = Stream.generate(
-                        () -> new LoopMetrics(config.liveSettings().slowRequestMicros()))
-                .limit(identity.loopCount())
-                .toList();
-        currentSettings.addListener(
-                settings -> loopMetrics.forEach(loop -> loop.setSlowRequestMicros(settings.slowRequestMicros())));
+        loopMetrics =
+                Stream.generate(LoopMetrics::new).limit(identity.loopCount()).toList();
+
         database = new RoutingDatabase(
                 LoopRuntime.SYSTEM,
                 loopMetrics,
@@ -522,6 +521,16 @@ final class RunningNode implements MembershipListener, AdministeredNode {
                 .thenCompose(group -> group.query(Engine::getRangeStatuses))
                 .thenAccept(statuses ->
                         callback.accept(statuses.stream().flatMap(List::stream).toList()));
+    }
+
+    @Override
+    public Optional<ActivityService> findActivityService() {
+        return Optional.ofNullable(clients).map(ClientService::getActivityService);
+    }
+
+    @Override
+    public byte[] encodeTrace(UUID traceId) {
+        return clients == null ? new byte[0] : clients.encodeTrace(traceId);
     }
 
     @Override

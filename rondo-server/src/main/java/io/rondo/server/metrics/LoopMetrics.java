@@ -53,10 +53,6 @@ public final class LoopMetrics implements Observer {
         replicaDifferenceCount.incrementAndGet();
     }
 
-    public void setSlowRequestMicros(long thresholdMicros) {
-        slowRequestMicros = thresholdMicros;
-    }
-
     public long getReplicaDifferenceCount() {
         return replicaDifferenceCount.get();
     }
