@@ -9,7 +9,6 @@ These patches have not passed the whole test suite, and are not part of the prod
 | [anchors](patches/anchors.patch) | `76c90071` | Anchors for contended transactions (K11), with their model |
 | [expiry-in-compaction](patches/expiry-in-compaction.patch) | `76c90071` | Expiry during compaction, in place of the sweep |
 | [change-feed](patches/change-feed.patch) | `1a85a23b` | The change feed |
-| [diagnosis](patches/diagnosis.patch) | `92d0d321` | `system_views`, `admin top`, `admin kill`, tracing and metrics by table |
 
 [Preferred coordinators](preferred-coordinators.md) and [restores by ingestion](restore-imports.md) describe three more.
 
