@@ -20,6 +20,10 @@ public final class CheckedCommand implements Command {
     private final CheckableWrite write;
     private final WriteIdentity identity;
     private final Waiver waiver;
+
+    /** One for each history. */
+    private final List<Confirmation> confirmations;
+
     private final byte[] encoded;
 
     /** Those of the write, those of the deleted rows, and last those of the histories. */
@@ -27,7 +31,13 @@ public final class CheckedCommand implements Command {
 
     private final int rowReadCount;
 
-    private CheckedCommand(CheckableWrite write, WriteIdentity identity, Waiver waiver, byte[] encoded) {
+    private CheckedCommand(
+            CheckableWrite write,
+            WriteIdentity identity,
+            Waiver waiver,
+            List<Confirmation> confirmations,
+            byte[] encoded) {
+        this.confirmations = confirmations;
         this.write = write;
         this.identity = identity;
         this.waiver = waiver;
@@ -48,14 +58,17 @@ public final class CheckedCommand implements Command {
         }
     }
 
-    public static CheckedCommand create(CheckableWrite write, WriteIdentity identity, Waiver waiver) {
+    public static CheckedCommand create(
+            CheckableWrite write, WriteIdentity identity, Waiver waiver, List<Confirmation> confirmations) {
         ByteWriter writer = Writers.takeScratch().writeByte(TAG);
         identity.write(writer);
         waiver.write(writer);
+        writer.writeList(confirmations, (output, confirmation) -> confirmation.write(output));
         return new CheckedCommand(
                 write,
                 identity,
                 waiver,
+                confirmations,
                 Writers.releaseToArray(writer.writeRaw(write.getCommand().encode())));
     }
 
@@ -64,7 +77,9 @@ public final class CheckedCommand implements Command {
             ByteReader reader, byte[] encoded, Function<byte[], CheckableWrite> writeDecoder) {
         WriteIdentity identity = WriteIdentity.read(reader);
         Waiver waiver = Waiver.read(reader);
-        return new CheckedCommand(writeDecoder.apply(reader.readRaw(reader.getRemaining())), identity, waiver, encoded);
+        List<Confirmation> confirmations = reader.readList(Confirmation::read);
+        return new CheckedCommand(
+                writeDecoder.apply(reader.readRaw(reader.getRemaining())), identity, waiver, confirmations, encoded);
     }
 
     public CheckableWrite getWrite() {
@@ -84,9 +99,12 @@ public final class CheckedCommand implements Command {
         return rowReadCount;
     }
 
-    /** The first token has the history. If a token is generated, it is unknown which one all copies share, so each has it. */
     int getHistoryCount() {
-        return identity.hasGeneratedToken() ? getTokens().length : 1;
+        return confirmations.size();
+    }
+
+    Confirmation getConfirmation(int historyIndex) {
+        return confirmations.get(historyIndex);
     }
 
     WriteHistory loadHistory(int historyIndex, Workspace workspace, long nowMicros) {

@@ -39,12 +39,30 @@ final class CommandHistory {
         return entry != null && identity.sentMicros() < entry.micros() + WriteHistory.RETENTION_MICROS ? entry : null;
     }
 
-    /** A speculative copy can be sent after the first one has committed. That matters only if it is then delayed for long. */
+    /** Whether the write may be a copy of one whose entry has been dropped. */
     boolean mayHaveForgotten(boolean mustBeApplied) {
-        long marginMicros =
-                nowMicros - identity.sentMicros() > WriteHistory.RECENT_MICROS ? WriteHistory.RECENT_MICROS : 0;
-        long forgottenMicros = history.getForgottenMicros(mustBeApplied);
-        return forgottenMicros != 0 && identity.sentMicros() <= forgottenMicros + marginMicros;
+        for (int index = 0; index < command.getHistoryCount(); index++) {
+            WriteHistory candidate = getHistory(index);
+            long forgottenMicros = candidate.getForgottenMicros(mustBeApplied);
+            if ((forgottenMicros != 0 && identity.sentMicros() <= forgottenMicros + getMaxCopyDelayMicros())
+                    || (command.getConfirmation(index).isPresent()
+                            && candidate.mayBeResent(identity.contentFingerprint()))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** A speculative copy can be sent after the first one has committed. That matters only if it is then delayed for long. */
+    private long getMaxCopyDelayMicros() {
+        if (identity.mayBeUnconfirmedResend()) {
+            return WriteHistory.RETENTION_MICROS;
+        }
+        return nowMicros - identity.sentMicros() > WriteHistory.RECENT_MICROS ? WriteHistory.RECENT_MICROS : 0;
+    }
+
+    private WriteHistory getHistory(int index) {
+        return command.getHistoryCount() == 1 ? history : command.loadHistory(index, workspace, nowMicros);
     }
 
     /** Whether the coordinator needs a {@link Finding} about the conditions of the write. */
@@ -81,11 +99,19 @@ final class CommandHistory {
         return new Finding.ConditionFailed(winner, isOnlyWinner, nowMicros, result).encode();
     }
 
+    void storeOverdueFingerprints() {
+        for (int index = 0; index < command.getHistoryCount(); index++) {
+            long[] fingerprints = command.getConfirmation(index).overdueFingerprints();
+            if (fingerprints.length > 0) {
+                getHistory(index).addOverdueFingerprints(fingerprints);
+            }
+        }
+    }
+
     /** See {@link WriteHistory#addWrite}. */
     void addWrite(@Nullable RowMark mark, boolean isRepeated) {
         for (int index = 0; index < command.getHistoryCount(); index++) {
-            (command.getHistoryCount() == 1 ? history : command.loadHistory(index, workspace, nowMicros))
-                    .addWrite(identity, mark, isRepeated);
+            getHistory(index).addWrite(identity, command.getConfirmation(index), mark, isRepeated);
         }
     }
 

@@ -12,6 +12,7 @@ record CopyCheck(CheckedCommand command, Workspace workspace, long timestampMicr
         DeferredWrites writes = new DeferredWrites(workspace);
         byte[] result = command.getWrite().getCommand().execute(writes, timestampMicros);
         CommandHistory history = new CommandHistory(command, workspace, Timestamp.toClusterMicros(timestampMicros));
+        history.storeOverdueFingerprints();
         if (!command.getWrite().isApplied(result) && writes.isEmpty()) {
             return history.recordFailure(result);
         }

@@ -1,7 +1,7 @@
 package io.rondo.cql.history;
 
 import io.rondo.protocol.bytes.ByteReader;
-import io.rondo.protocol.bytes.ByteWriter;
+import java.nio.ByteBuffer;
 
 /**
  * Says that only the writes of one clock have changed a set of rows since the entry {@code startSequence} of the history.
@@ -15,7 +15,8 @@ import io.rondo.protocol.bytes.ByteWriter;
 record RowMark(int keysHash, int versionHash, int clockId, int startSequence, long maxDriverTimestamp, int cellsHash) {
     static final int ENCODED_LENGTH = 5 * Integer.BYTES + Long.BYTES;
 
-    static RowMark read(ByteReader reader) {
+    static RowMark read(byte[] bytes, int offset) {
+        ByteReader reader = new ByteReader(bytes, offset);
         return new RowMark(
                 reader.readInt(),
                 reader.readInt(),
@@ -25,12 +26,13 @@ record RowMark(int keysHash, int versionHash, int clockId, int startSequence, lo
                 reader.readInt());
     }
 
-    void write(ByteWriter writer) {
-        writer.writeInt(keysHash)
-                .writeInt(versionHash)
-                .writeInt(clockId)
-                .writeInt(startSequence)
-                .writeLong(maxDriverTimestamp)
-                .writeInt(cellsHash);
+    void write(byte[] bytes, int offset) {
+        ByteBuffer.wrap(bytes, offset, ENCODED_LENGTH)
+                .putInt(keysHash)
+                .putInt(versionHash)
+                .putInt(clockId)
+                .putInt(startSequence)
+                .putLong(maxDriverTimestamp)
+                .putInt(cellsHash);
     }
 }

@@ -1,10 +1,7 @@
 package io.rondo.cql.history;
 
 import io.rondo.cql.bytes.KeySpace;
-import io.rondo.cql.bytes.Writers;
 import io.rondo.protocol.api.Workspace;
-import io.rondo.protocol.bytes.ByteReader;
-import io.rondo.protocol.bytes.ByteWriter;
 import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Row;
 import io.rondo.protocol.row.Write;
@@ -18,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * head = chunk forgottenMillis:6 forgottenAppliedMillis:6 markCount:1 mark* padding
- * tail = chunk*                                             newest first
+ * tail = updateMicros:8 filters chunk*                      newest chunk first
  * </pre>
  */
 public final class WriteHistory {
@@ -34,22 +31,19 @@ public final class WriteHistory {
     /** Longer than TCP retransmits. A node that was paused for 10 minutes refuses the requests in its sockets. */
     private static final long MAX_IDLE_MICROS = TimeUnit.HOURS.toMicros(1);
 
-    /** The tail keeps so many chunks for {@link #RETENTION_MICROS}. */
-    private static final int RETAINED_CHUNK_COUNT = 8;
-
-    /** The tail keeps so many chunks for {@link #RECENT_MICROS}. */
-    private static final int RECENT_CHUNK_COUNT = 34;
-
-    static final int MAX_ENTRY_COUNT = (RECENT_CHUNK_COUNT + RETAINED_CHUNK_COUNT + 1) * Chunks.MAX_ENTRY_COUNT;
+    static final int MAX_ENTRY_COUNT = (TailUpdate.MAX_CHUNK_COUNT + 1) * Chunks.MAX_ENTRY_COUNT;
 
     private static final int MAX_MARK_COUNT = 8;
     private static final int MILLIS_LENGTH = 6;
 
-    /** The row cache overwrites a value of equal length in place, and otherwise copies all rows of the token. */
-    private static final byte[] PADDING = new byte[85];
+    /** From the end of the chunk. */
+    private static final int MARKS_OFFSET = 2 * MILLIS_LENGTH + 1;
 
-    private static final byte[] EMPTY_HEAD = PADDING;
-    private static final byte[] EMPTY_TAIL = {};
+    /** The row cache overwrites a value of equal length in place, and otherwise copies all rows of the token. */
+    private static final int PADDING_LENGTH = 84;
+
+    private static final byte[] EMPTY_HEAD = new byte[PADDING_LENGTH];
+    private static final byte[] EMPTY_TAIL = new byte[TailUpdate.FILTERS_OFFSET + 1];
 
     private final Workspace workspace;
     private final byte[] headKey;
@@ -68,8 +62,8 @@ public final class WriteHistory {
         head = loadRow(headKey, EMPTY_HEAD);
         tail = loadRow(tailKey, EMPTY_TAIL);
         int offset = Chunks.getEndOffset(head, 0);
-        forgottenMicros = 1000 * ByteReader.getFixed(head, offset, MILLIS_LENGTH);
-        forgottenAppliedMicros = 1000 * ByteReader.getFixed(head, offset + MILLIS_LENGTH, MILLIS_LENGTH);
+        forgottenMicros = 1000 * Chunks.getField(head, offset, MILLIS_LENGTH);
+        forgottenAppliedMicros = 1000 * Chunks.getField(head, offset + MILLIS_LENGTH, MILLIS_LENGTH);
     }
 
     /** Whether {@code row} belongs to a history or is a receipt of release 0.6.0, and the sweep may delete it. Both start with their time. */
@@ -101,9 +95,17 @@ public final class WriteHistory {
         return Chunks.getEndSequence(head, 0);
     }
 
-    /** The time of the newest entry that has been dropped, among the applied ones if {@code mustBeApplied}. It is 0 if none has. */
+    /**
+     * The time up to which a driver can have sent a copy of a dropped entry that {@link #mayBeResent} does not cover, among the applied
+     * ones if {@code mustBeApplied}. It is 0 if none has been dropped.
+     */
     long getForgottenMicros(boolean mustBeApplied) {
         return mustBeApplied ? forgottenAppliedMicros : forgottenMicros;
+    }
+
+    /** Whether a write with {@code fingerprint} may have lost its entry before its response was known to have arrived. */
+    boolean mayBeResent(long fingerprint) {
+        return ResendFilters.mayContain(tail, TailUpdate.FILTERS_OFFSET, fingerprint, nowMicros);
     }
 
     /** Whether one of the last few entries has {@code fingerprint}, and is recent. */
@@ -119,7 +121,9 @@ public final class WriteHistory {
             return null;
         }
         HistoryEntry entry = Chunks.findEntry(head, 0, fingerprint, mustBeApplied, endSequence);
-        for (int offset = 0; entry == null && offset < tail.length; offset = Chunks.getEndOffset(tail, offset)) {
+        for (int offset = TailUpdate.getFirstChunkOffset(tail);
+                entry == null && offset < tail.length;
+                offset = Chunks.getEndOffset(tail, offset)) {
             entry = Chunks.findEntry(tail, offset, fingerprint, mustBeApplied, endSequence);
         }
         return entry;
@@ -128,7 +132,7 @@ public final class WriteHistory {
     @Nullable
     RowMark findMark(int keysHash) {
         int index = findMarkIndex(keysHash);
-        return index < 0 ? null : RowMark.read(new ByteReader(head, getMarkOffset(index)));
+        return index < 0 ? null : RowMark.read(head, getMarkOffset(index));
     }
 
     /**
@@ -137,86 +141,100 @@ public final class WriteHistory {
      * @param mark null if the write was not applied
      * @param isRepeated whether an equal write has run. Only such writes use marks, so only they increase their number.
      */
-    void addWrite(WriteIdentity identity, @Nullable RowMark mark, boolean isRepeated) {
+    void addWrite(WriteIdentity identity, Confirmation confirmation, @Nullable RowMark mark, boolean isRepeated) {
+        long coordinator = identity.coordinator().encode();
         if (identity.contentFingerprint() != WriteIdentity.NO_FINGERPRINT) {
-            addEntry(identity.contentFingerprint(), identity.coordinator(), mark, isRepeated);
+            addEntry(identity.contentFingerprint(), coordinator, confirmation, mark, isRepeated);
         }
         if (identity.exactFingerprint() != WriteIdentity.NO_FINGERPRINT) {
-            addEntry(identity.exactFingerprint(), identity.coordinator(), mark, isRepeated);
+            addEntry(identity.exactFingerprint(), coordinator, confirmation, mark, isRepeated);
         }
         workspace.write(new Write.Put(headKey, head));
     }
 
-    private void addEntry(long fingerprint, CoordinatorId coordinator, @Nullable RowMark mark, boolean isRepeated) {
+    void addOverdueFingerprints(long[] fingerprints) {
+        TailUpdate update = new TailUpdate(tail, nowMicros);
+        for (long fingerprint : fingerprints) {
+            update.addToFilter(fingerprint);
+        }
+        storeTail(update.encodeTail(head, 0));
+    }
+
+    private void addEntry(
+            long fingerprint, long coordinator, Confirmation confirmation, @Nullable RowMark mark, boolean isRepeated) {
         int entryCount = Chunks.getEntryCount(head, 0);
         int droppedCount = 0;
         while (droppedCount < entryCount
                 && nowMicros - Chunks.getEntryMicros(head, 0, droppedCount) > RETENTION_MICROS) {
-            recordDrop(Chunks.getEntryMicros(head, 0, droppedCount++), true);
+            long micros = Chunks.getEntryMicros(head, 0, droppedCount++);
+            raiseForgottenMicros(micros, micros);
         }
         boolean wasIdle = droppedCount == entryCount;
         if (entryCount - droppedCount == Chunks.MAX_ENTRY_COUNT) {
             moveChunkToTail();
             droppedCount = entryCount;
         }
-        ByteWriter writer = Writers.takeScratch();
-        Chunks.writeExtended(writer, head, droppedCount, fingerprint, coordinator, mark != null, nowMicros);
+        int slotIndex = Chunks.findSlotIndex(head, droppedCount, coordinator);
+        int slotCount = Math.max(slotIndex + 1, droppedCount == entryCount ? 0 : Chunks.getSlotCount(head, 0));
+        int chunkLength = Chunks.computeLength(entryCount - droppedCount + 1, slotCount);
+        int replacedIndex = mark == null ? -1 : findMarkIndex(mark.keysHash());
         int maxMarkCount = isRepeated ? MAX_MARK_COUNT : wasIdle ? 1 : Math.max(1, getMarkCount());
-        writer.writeFixed(Math.ceilDiv(forgottenMicros, 1000), MILLIS_LENGTH)
-                .writeFixed(Math.ceilDiv(forgottenAppliedMicros, 1000), MILLIS_LENGTH);
-        writeMarks(writer, mark, maxMarkCount);
-        while (writer.getLength() % PADDING.length != 0 || (!wasIdle && writer.getLength() < head.length)) {
-            writer.writeRaw(PADDING, 0, PADDING.length - writer.getLength() % PADDING.length);
-        }
-        head = Writers.releaseToArray(writer);
+        int markCount =
+                mark == null ? getMarkCount() : Math.min(maxMarkCount, getMarkCount() + (replacedIndex < 0 ? 1 : 0));
+        int length = Math.ceilDiv(chunkLength + MARKS_OFFSET + markCount * RowMark.ENCODED_LENGTH, PADDING_LENGTH)
+                * PADDING_LENGTH;
+
+        byte[] newHead = new byte[wasIdle ? length : Math.max(length, head.length)];
+        Chunks.copyExtended(head, droppedCount, newHead, slotCount, nowMicros);
+        Chunks.setNewestEntry(newHead, fingerprint, slotIndex, mark != null);
+        Chunks.updateSlot(newHead, slotIndex, coordinator, confirmation);
+        Chunks.setField(newHead, chunkLength, MILLIS_LENGTH, Math.ceilDiv(forgottenMicros, 1000));
+        Chunks.setField(
+                newHead, chunkLength + MILLIS_LENGTH, MILLIS_LENGTH, Math.ceilDiv(forgottenAppliedMicros, 1000));
+        writeMarks(newHead, chunkLength + MARKS_OFFSET, markCount, mark, replacedIndex);
+        head = newHead;
     }
 
-    /** Chunks of failed conditions are dropped first, so that the losers of a contended row do not displace its winners. */
     private void moveChunkToTail() {
-        ByteWriter writer = Writers.takeScratch().writeRaw(head, 0, Chunks.getEndOffset(head, 0));
-        int appliedCount = 1;
-        int failedCount = 1;
-        for (int offset = 0; offset < tail.length; offset = Chunks.getEndOffset(tail, offset)) {
-            long micros = Chunks.getNewestMicros(tail, offset);
-            boolean hasApplied = Chunks.mayHaveAppliedEntry(tail, offset);
-            int count = hasApplied ? appliedCount++ : failedCount++;
-            if (nowMicros - micros <= RETENTION_MICROS
-                    && count
-                            < ((hasApplied && nowMicros - micros <= RECENT_MICROS)
-                                    ? RECENT_CHUNK_COUNT
-                                    : RETAINED_CHUNK_COUNT)) {
-                writer.writeRaw(tail, offset, Chunks.getEndOffset(tail, offset) - offset);
-            } else {
-                recordDrop(micros, hasApplied);
-            }
-        }
-        tail = Writers.releaseToArray(writer);
+        TailUpdate update = new TailUpdate(tail, nowMicros);
+        update.dropChunks();
+        raiseForgottenMicros(update.getForgottenMicros(false), update.getForgottenMicros(true));
+        storeTail(update.encodeTail(head, Chunks.getEndOffset(head, 0)));
+    }
+
+    private void storeTail(byte[] newTail) {
+        tail = newTail;
         workspace.write(new Write.Put(tailKey, tail));
     }
 
-    private void recordDrop(long micros, boolean mayBeApplied) {
+    private void raiseForgottenMicros(long micros, long appliedMicros) {
         forgottenMicros = Math.max(forgottenMicros, micros);
-        forgottenAppliedMicros = Math.max(forgottenAppliedMicros, mayBeApplied ? micros : 0);
+        forgottenAppliedMicros = Math.max(forgottenAppliedMicros, appliedMicros);
     }
 
-    /** Writes {@code newMark} first, and then the newest marks of other rows. */
-    private void writeMarks(ByteWriter writer, @Nullable RowMark newMark, int maxMarkCount) {
-        if (newMark == null) {
-            writer.writeByte(getMarkCount()).writeRaw(head, getMarkOffset(0), getMarkCount() * RowMark.ENCODED_LENGTH);
-            return;
+    /** Writes {@code newMark} first, and then the newest marks other than that at {@code replacedIndex}. */
+    private void writeMarks(byte[] newHead, int offset, int markCount, @Nullable RowMark newMark, int replacedIndex) {
+        newHead[offset - 1] = (byte) markCount;
+        int index = 0;
+        if (newMark != null) {
+            newMark.write(newHead, offset);
+            index++;
         }
-        int replacedIndex = findMarkIndex(newMark.keysHash());
-        int markCount = Math.min(maxMarkCount, getMarkCount() + (replacedIndex < 0 ? 1 : 0));
-        newMark.write(writer.writeByte(markCount));
-        for (int index = 0; index < markCount - 1; index++) {
-            int sourceIndex = replacedIndex >= 0 && index >= replacedIndex ? index + 1 : index;
-            writer.writeRaw(head, getMarkOffset(sourceIndex), RowMark.ENCODED_LENGTH);
+        for (int sourceIndex = 0; index < markCount; sourceIndex++) {
+            if (sourceIndex != replacedIndex) {
+                System.arraycopy(
+                        head,
+                        getMarkOffset(sourceIndex),
+                        newHead,
+                        offset + index++ * RowMark.ENCODED_LENGTH,
+                        RowMark.ENCODED_LENGTH);
+            }
         }
     }
 
     private int findMarkIndex(int keysHash) {
         for (int index = 0; index < getMarkCount(); index++) {
-            if ((int) ByteReader.getFixed(head, getMarkOffset(index), Integer.BYTES) == keysHash) {
+            if ((int) Chunks.getField(head, getMarkOffset(index), Integer.BYTES) == keysHash) {
                 return index;
             }
         }
@@ -228,6 +246,6 @@ public final class WriteHistory {
     }
 
     private int getMarkOffset(int index) {
-        return Chunks.getEndOffset(head, 0) + 2 * MILLIS_LENGTH + 1 + index * RowMark.ENCODED_LENGTH;
+        return Chunks.getEndOffset(head, 0) + MARKS_OFFSET + index * RowMark.ENCODED_LENGTH;
     }
 }

@@ -1,9 +1,7 @@
 package io.rondo.cql.receipt;
 
 import io.rondo.cql.history.CheckableWrite;
-import io.rondo.cql.history.CheckedCommand;
 import io.rondo.cql.history.Volatility;
-import io.rondo.cql.history.Waiver;
 import io.rondo.cql.metadata.StampedWrite;
 import io.rondo.protocol.api.Callback;
 import io.rondo.protocol.api.Command;
@@ -32,7 +30,7 @@ public final class Receipts {
             FeatureLevel level,
             Callback<byte[]> callback) {
         Command command = level.supportsRelease07()
-                ? CheckedCommand.create(write, stamped.getFrame().createIdentity(volatility), Waiver.COMPLETE)
+                ? stamped.getFrame().createRecordingCommand(write, volatility)
                 : write.getCommand();
         new ReceiptSubmission(stamped, command, volatility, callback).submitCommand();
     }

@@ -12,6 +12,7 @@ import static io.rondo.cql.history.Suspicion.REPEATED;
 import io.rondo.cql.driver.DriverTrait;
 import io.rondo.cql.history.CheckableWrite;
 import io.rondo.cql.history.CheckedCommand;
+import io.rondo.cql.history.Confirmation;
 import io.rondo.cql.history.CoordinatorId;
 import io.rondo.cql.history.Finding;
 import io.rondo.cql.history.HistoryEntry;
@@ -46,6 +47,7 @@ final class CheckedSubmission implements Callback<byte[]> {
     private final GuardedWrite frame;
     private final CheckableWrite write;
     private final WriteIdentity identity;
+    private final List<Confirmation> confirmations;
     private final Callback<byte[]> callback;
     private int waivedSuspicions;
     private List<CoordinatorId> clearedCoordinators = List.of();
@@ -60,6 +62,7 @@ final class CheckedSubmission implements Callback<byte[]> {
         this.write = write;
         this.identity = identity;
         this.callback = callback;
+        confirmations = frame.registerWrite(write, identity);
     }
 
     void start() {
@@ -141,7 +144,7 @@ final class CheckedSubmission implements Callback<byte[]> {
                 frame.hasClockTimestamp(),
                 readsDeletedRows,
                 earlyReplies != null);
-        frame.request.submit(CheckedCommand.create(write, identity, waiver), this);
+        frame.request.submit(CheckedCommand.create(write, identity, waiver, confirmations), this);
     }
 
     @Override
@@ -179,7 +182,11 @@ final class CheckedSubmission implements Callback<byte[]> {
     }
 
     private void passResult(byte[] result) {
-        frame.record.setState(write.isApplied(result) ? State.APPLIED : State.NOT_APPLIED);
+        boolean isApplied = write.isApplied(result);
+        if (isApplied) {
+            frame.record.recordStoredConfirmations(confirmations.size());
+        }
+        frame.record.setState(isApplied ? State.APPLIED : State.NOT_APPLIED);
         callback.onSuccess(result);
     }
 

@@ -5,14 +5,19 @@ import static io.rondo.cql.history.WriteIdentity.NO_FINGERPRINT;
 import io.rondo.cql.CqlException;
 import io.rondo.cql.driver.DriverTrait;
 import io.rondo.cql.history.CheckableWrite;
+import io.rondo.cql.history.CheckedCommand;
+import io.rondo.cql.history.Confirmation;
 import io.rondo.cql.history.Finding;
 import io.rondo.cql.history.Volatility;
+import io.rondo.cql.history.Waiver;
 import io.rondo.cql.history.WriteHistory;
 import io.rondo.cql.history.WriteIdentity;
 import io.rondo.cql.resend.ResendGuard.Event;
 import io.rondo.cql.resend.RetryPermits.Retry;
 import io.rondo.protocol.api.Callback;
 import io.rondo.protocol.api.Command;
+import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -77,7 +82,30 @@ public final class GuardedWrite {
         new CheckedSubmission(this, write, createIdentity(volatility), callback).start();
     }
 
-    public WriteIdentity createIdentity(Volatility volatility) {
+    /** A command that always runs {@code write}, and records it in the history. */
+    public Command createRecordingCommand(CheckableWrite write, Volatility volatility) {
+        WriteIdentity identity = createIdentity(volatility);
+        return CheckedCommand.create(write, identity, Waiver.COMPLETE, registerWrite(write, identity));
+    }
+
+    /** Returns a confirmation for each history of {@code write}, which is itself unconfirmed until its response has arrived. */
+    List<Confirmation> registerWrite(CheckableWrite write, WriteIdentity identity) {
+        long[] tokens = write.getCommand().getTokens();
+        return identity.countHistories(tokens) == 1
+                ? List.of(registerToken(tokens[0]))
+                : Arrays.stream(tokens).mapToObj(this::registerToken).toList();
+    }
+
+    private Confirmation registerToken(long token) {
+        if (!has(DriverTrait.RESENDS_WITH_NEW_TIMESTAMP)) {
+            return Confirmation.NONE;
+        }
+        UnconfirmedWrites.Entry entry = guard.unconfirmedWrites.addEntry(token, fingerprint);
+        record.addUnconfirmedEntry(entry);
+        return entry.createConfirmation();
+    }
+
+    private WriteIdentity createIdentity(Volatility volatility) {
         return new WriteIdentity(
                 exactFingerprint,
                 fingerprint == exactFingerprint ? NO_FINGERPRINT : fingerprint,
@@ -85,6 +113,7 @@ public final class GuardedWrite {
                 driverTimestamp,
                 guard.clock.getClusterMicros() - getAgeMicros() - assumedDelayMicros,
                 guard.localId,
+                followsUnpreparedBatch,
                 volatility.hasGeneratedValue(),
                 volatility.hasGeneratedToken());
     }

@@ -36,6 +36,7 @@ public final class ResendGuard {
     final Clock clock;
     final CoordinatorId localId;
     final WitnessTable witnessTable = new WitnessTable();
+    final UnconfirmedWrites unconfirmedWrites = new UnconfirmedWrites();
     final Witnesses witnesses;
     final EarlyWinnerQueries earlyWinnerQueries;
     final RetryPermits permits = new RetryPermits();

@@ -48,7 +48,14 @@ final class WitnessTable {
         private final long id;
         private @Nullable WriteRecord newer;
         private @Nullable WriteRecord older;
-        private State state = State.UNSUBMITTED;
+        private volatile State state = State.UNSUBMITTED;
+
+        /** A query sets it before it reads {@link #state}, so a change of state that finds it unset has no waiter. */
+        private volatile boolean isQueried;
+
+        /** Set before the write is submitted. */
+        private List<UnconfirmedWrites.Entry> unconfirmedEntries = List.of();
+
         private int winnerSequence;
         private volatile long responseIndex = StreamReuse.NO_INDEX;
 
@@ -74,14 +81,36 @@ final class WitnessTable {
         }
 
         void setState(State newState) {
+            state = newState;
+            if (!isQueried) {
+                return;
+            }
             List<Waiter> waiters;
             synchronized (bucket) {
-                state = newState;
                 waiters = bucket.waiters;
                 bucket.waiters = List.of();
             }
             for (int index = 0; index < waiters.size(); index++) {
                 answerOrWait(bucket, waiters.get(index));
+            }
+        }
+
+        void addUnconfirmedEntry(UnconfirmedWrites.Entry entry) {
+            if (unconfirmedEntries.isEmpty()) {
+                unconfirmedEntries = List.of(entry);
+            } else {
+                unconfirmedEntries =
+                        unconfirmedEntries.size() == 1 ? new ArrayList<>(unconfirmedEntries) : unconfirmedEntries;
+                unconfirmedEntries.add(entry);
+            }
+        }
+
+        /** Call once the histories have stored the confirmations of the last {@code entryCount} entries. */
+        void recordStoredConfirmations(int entryCount) {
+            for (int index = Math.max(0, unconfirmedEntries.size() - entryCount);
+                    index < unconfirmedEntries.size();
+                    index++) {
+                unconfirmedEntries.get(index).recordStoredConfirmation();
             }
         }
 
@@ -117,6 +146,9 @@ final class WitnessTable {
 
         /** Call at most once. */
         void remove() {
+            for (int index = 0; index < unconfirmedEntries.size(); index++) {
+                unconfirmedEntries.get(index).markConfirmed(state == State.FLUSHED);
+            }
             synchronized (bucket) {
                 if (newer == null) {
                     bucket.newest = older;
@@ -131,12 +163,17 @@ final class WitnessTable {
             }
         }
 
+        private State queryState() {
+            isQueried = true;
+            return state;
+        }
+
         /** @param askingChannel that of the write for which the status is needed, if it is on this node */
         private ResponseStatus getStatus(@Nullable ClientChannel askingChannel) {
             if (channel == askingChannel || isReceived()) {
                 return ResponseStatus.RECEIVED;
             }
-            if (state != State.FLUSHED) {
+            if (queryState() != State.FLUSHED) {
                 return ResponseStatus.PENDING;
             }
             return channel.isClosed && channel.driver.has(DriverTrait.RESENDS_WITH_NEW_TIMESTAMP)
@@ -223,7 +260,7 @@ final class WitnessTable {
                 record = record.older) {
             if (record.fingerprint == fingerprint
                     && record.id < waiter.endId()
-                    && record.state != State.UNSUBMITTED
+                    && record.queryState() != State.UNSUBMITTED
                     && !(isForWinner && record.state == State.NOT_APPLIED)) {
                 status = Witnesses.getWeaker(status, record.getStatus(waiter.channel()));
             }

@@ -1354,6 +1354,61 @@ class ResentWriteTest {
         assertThat(readValues()).containsExactly("b");
     }
 
+    /** With node 1, the coordinator of the lost response confirms its later writes. With node 0, it is never heard of again. */
+    @ParameterizedTest
+    @CsvSource({"0, ''", "1, ''", "0, IF v = null", "1, IF v = null"})
+    void resendOfJavaUndoesNothingAfterManyWritesToItsPartition(int busyNodeIndex, String condition)
+            throws IOException {
+        connectDriver(JAVA);
+        String statement = SET_A + " " + condition;
+        assertThat(send(stalled, statement, cluster.clusterMicros.getAsLong())).isInstanceOf(Result.class);
+        overflowHistory(busyNodeIndex);
+
+        assertThat(send(healthy, statement, getFutureTimestamp())).isInstanceOf(ReadTimeout.class);
+        assertThat(readValues()).containsExactly("b");
+    }
+
+    @Test
+    void acknowledgedWriteOfJavaIsRepeatedWithoutARetryAfterManyWritesToItsPartition() throws IOException {
+        connectDriver(JAVA);
+        assertThat(send(stalled, SET_A, cluster.clusterMicros.getAsLong())).isInstanceOf(Result.class);
+        stalled.query("SELECT v FROM ks.t WHERE k = 1");
+        overflowHistory(1);
+
+        applyWrite(SET_A, getFutureTimestamp());
+    }
+
+    @Test
+    void renewedBatchOfNodeJsUndoesNothingAfterManyWritesToItsPartition() throws IOException {
+        connectDriver(NODE);
+        byte[] id = prepareStatement(stalled, SET_A);
+        long timestamp = cluster.clusterMicros.getAsLong();
+        assertThat(stalled.call(createBatch(id, timestamp))).isInstanceOf(Result.class);
+        overflowHistory(2);
+        assertThat(healthy.call(createBatch(id, timestamp))).isInstanceOf(Unprepared.class);
+
+        healthy.call(createBatch(prepareStatement(healthy, SET_A), getFutureTimestamp()));
+        assertThat(readValues()).containsExactly("b");
+    }
+
+    /** Sends more distinct writes than a history holds, of which none may need a retry. The last one is {@link #SET_B}. */
+    private void overflowHistory(int nodeIndex) throws IOException {
+        AtomicLong nowMicros = new AtomicLong(cluster.clusterMicros.getAsLong());
+        cluster.clusterMicros = nowMicros::get;
+        try (RawClient busy = openConnection(nodeIndex, JAVA, "busy")) {
+            for (int index = 1; index <= 1300; index++) {
+                String statement = index == 1300 ? SET_B : "UPDATE ks.t SET v = '" + index + "' WHERE k = 1";
+                // The timestamps outrun the clock, so that a slow test machine makes no write late.
+                assertThat(send(busy, statement, nowMicros.addAndGet(1000) + index * ROUND_MICROS))
+                        .isInstanceOf(Result.class);
+            }
+        }
+    }
+
+    private long getFutureTimestamp() {
+        return cluster.clusterMicros.getAsLong() + 100 * ROUND_MICROS;
+    }
+
     private void runWithoutResponse(String statement) throws Exception {
         CountDownLatch commit = new CountDownLatch(1);
         cluster.resultInterceptor = _ -> commit.countDown();
