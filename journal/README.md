@@ -15,6 +15,7 @@ versions are measured against it.
 - [Hedging in the client](client-hedging.md)
 - [Exactly-once plug-ins for the drivers](driver-plugins.md)
 - [Histories in place of receipts](write-histories.md)
+- [Confirmed writes](confirmed-writes.md): resends after a history has forgotten their entries, and what histories cost
 - [The client pipeline](client-pipeline.md)
 - [Statements on bytes](statements-on-bytes.md)
 - [Snapshots of named partitions, and arithmetic in batches](snapshots-and-debits.md)
