@@ -17,5 +17,3 @@ Single runs: 1.2 GB, 4,096 ranges, a directory, and three cold nodes that share 
 
 1. Pause the sweep during a restore. Its deletions invalidate imports.
 2. Profile with warm nodes and large ranges. Pack small ranges into one base object and one table file. Sort a long log on disk. Time S3 and table restores.
-3. Test `patches/changed-tokens.patch`, with which a returning replica compares only changed tokens. It also has the simulator's test of imports. In one run with 1% of the players changed, it compared 5.1 MB and copied 5.5 MB of about 480 MB, while the CAS p99 rose from 4 to 69 ms. 400 seeds with ring changes passed; its scenario tests have not run.
-4. Size the history by the disk, stream whole files, and measure a zone's parallel repair and its CAS p99.

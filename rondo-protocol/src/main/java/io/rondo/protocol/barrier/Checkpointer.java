@@ -18,6 +18,12 @@ import java.util.ArrayDeque;
  * that are still in memory are written again.
  */
 public final class Checkpointer {
+    /** A range's changed tokens travel in one message. */
+    private static final int MAX_CHANGED_TOKENS = 1 << 19;
+
+    /** A token takes 11 to 21 bytes, so all together take at most two thirds as much heap as the transactions may. */
+    private static final int STATE_BYTES_PER_CHANGED_TOKEN = 32;
+
     private record Mark(long nodeBytes, long position) {}
 
     private final Identity self;
@@ -68,6 +74,9 @@ public final class Checkpointer {
             boolean keepsPinned =
                     journal.hasSpace() && range.getHistory().isFollowedByBackup(state.getCurrentMicros(range));
             range.getHistory().forgetRecordsBelow(limitPosition, keepsPinned);
+            if (range.getHistory().getChangedTokenCount() > getMaxChangedTokenCount()) {
+                range.getHistory().forgetChangedTokens();
+            }
             if (range.getOldestPosition() < limitPosition) {
                 hasRelocated = true;
                 state.getCheckpointWriter().relocateTransactions(range, limitPosition);
@@ -94,6 +103,14 @@ public final class Checkpointer {
                     Math.min(range.getOldestPosition(), range.getHistory().getOldestPosition()));
         }
         return position;
+    }
+
+    private long getMaxChangedTokenCount() {
+        return Math.min(
+                MAX_CHANGED_TOKENS,
+                settings.maxStateBytes()
+                        / STATE_BYTES_PER_CHANGED_TOKEN
+                        / state.getRanges().size());
     }
 
     private void advanceLimit(Mark newest) {

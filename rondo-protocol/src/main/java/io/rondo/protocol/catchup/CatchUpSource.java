@@ -144,6 +144,9 @@ public final class CatchUpSource {
         CatchUpChunk lastChunk;
 
         Scheduler.Timer expiry = Scheduler.Timer.NONE;
+        /** Null once the first chunk has taken them. */
+        long @Nullable [] changedTokens;
+
         int chunkCount;
         int chunkScale = 1;
         int lastUnsentCount;
@@ -158,6 +161,8 @@ public final class CatchUpSource {
             this.nextRowKey = ring.getRanges().getStartKey(range.getIndex());
             if (!isSnapshot) {
                 unsent.addAll(range.getHistory().getPositionsFrom(fromMicros));
+            } else if (ring.getFeatureLevel().supportsRelease07()) {
+                changedTokens = range.getHistory().findChangedTokens(fromMicros);
             }
             range.findApplied(txn -> isSnapshot || txn.micros() >= fromMicros)
                     .forEach(txn -> unsent.add(txn.position()));
@@ -229,7 +234,9 @@ public final class CatchUpSource {
                                     hasMoreOutcomes,
                                     range.getAppliedBoundMicros(),
                                     delayMicros,
-                                    difference.comparison());
+                                    difference.comparison(),
+                                    changedTokens);
+                    changedTokens = null;
                     sendChunk(
                             new CatchUpChunk(
                                     key.sessionId(),
@@ -267,7 +274,7 @@ public final class CatchUpSource {
                 return new RowRequest(
                         CopyPriority.REPAIR,
                         needsRows,
-                        needsRows ? new RowDigests(nextRowKey, endKey, 0, List.of()) : null);
+                        needsRows ? new RowDigests(nextRowKey, endKey, 0, List.of(), null) : null);
             }
             // The first chunk of a snapshot tells the receiver to start at the first key.
             return isSnapshot && request.chunkIndex() == 0
@@ -296,13 +303,14 @@ public final class CatchUpSource {
             }
             // The digests describe a chunk of rows, and the interval may have grown.
             int byteLimit = settings.chunkBytes() * (digests.segments().isEmpty() ? 1 : 2);
-            Span span = new Span(digests.startKey(), digests.endKey(), false, Span.UNLIMITED, byteLimit);
-            state.readRows(range, List.of(span), pages -> {
+            List<Span> spans =
+                    ComparedRows.createSpans(digests.startKey(), digests.endKey(), digests.tokens(), byteLimit);
+            state.readRows(range, spans, pages -> {
                 if (pages == null) {
                     refuse();
                     return;
                 }
-                Page page = pages.getFirst();
+                Page page = ComparedRows.joinPages(pages);
                 nextRowKey = page.getEndKey(digests.endKey());
                 BitSet equalIndexes = Segments.findEqualSegments(page.rows(), digests);
                 List<Write.Put> rows = Segments.excludeSegments(page.rows(), digests, equalIndexes).stream()

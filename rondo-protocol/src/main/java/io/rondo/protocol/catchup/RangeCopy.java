@@ -144,13 +144,19 @@ final class RangeCopy {
             return;
         }
         discardProgress();
-        boolean canCompare = firstChunk.status() != null;
+        CatchUpChunk.Status status = firstChunk.status();
+        // After an interrupted snapshot, the rows of unchanged tokens can be outdated too.
+        long[] changedTokens = status != null && range.hasRows() && !isDeletionOnly ? status.changedTokens() : null;
+        if (changedTokens != null) {
+            observer.countEvent(Event.SNAPSHOT_OF_CHANGED_TOKENS);
+        }
+        boolean canCompare = status != null;
         if (isDeletionOnly) {
             state.getCopyWriter().startCopy(range);
         } else {
             state.getCopyWriter().startSnapshot(range, canCompare);
         }
-        cursor = canCompare ? new RowCursor(settings, ring, rowStore, random, state, range) : null;
+        cursor = canCompare ? new RowCursor(settings, ring, rowStore, random, state, range, changedTokens) : null;
         resumeMicros = firstChunk.watermark().getLowestMicros();
     }
 }

@@ -6,6 +6,7 @@ import io.rondo.protocol.message.CatchUpChunk;
 import io.rondo.protocol.message.RowDigests;
 import io.rondo.protocol.ring.Ring;
 import io.rondo.protocol.row.Keys;
+import io.rondo.protocol.row.Page;
 import io.rondo.protocol.row.Row;
 import io.rondo.protocol.row.Span;
 import io.rondo.protocol.row.Write;
@@ -14,7 +15,9 @@ import io.rondo.protocol.state.ReplicaState;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The receiver's pass over its own rows of a range, which turns a source's answers into the writes that make them equal. Its
@@ -22,6 +25,7 @@ import java.util.random.RandomGenerator;
  */
 final class RowCursor {
     private static final int SEGMENTS_PER_CHUNK = 32;
+    private static final int MAX_TOKENS_PER_CHUNK = 64;
 
     /** @param comparedBytes the size of the receiver's rows in the interval */
     record Changes(List<Write.Put> puts, List<Write.Delete> deletions, long comparedBytes) {}
@@ -33,10 +37,16 @@ final class RowCursor {
     private final RangeState range;
     private final byte[] endKey;
     private byte[] nextKey;
+
+    /** The sorted tokens whose rows can differ from the source's, or null for all. */
+    private long @Nullable [] changedTokens;
+
+    private int tokensPerChunk = 1;
     /** The rows from {@code nextKey} to {@code loadedEndKey}. */
     private List<Row> loadedRows = List.of();
 
     private byte[] loadedEndKey;
+    private long @Nullable [] loadedTokens;
 
     RowCursor(
             Settings settings,
@@ -44,7 +54,9 @@ final class RowCursor {
             RowStore rowStore,
             RandomGenerator random,
             ReplicaState state,
-            RangeState range) {
+            RangeState range,
+            long @Nullable [] changedTokens) {
+        this.changedTokens = changedTokens;
         this.settings = settings;
         this.rowStore = rowStore;
         this.random = random;
@@ -66,23 +78,38 @@ final class RowCursor {
     /** Deletes damaged rows, so that they are copied. If the read finds further damage, the caller has to load again. */
     void loadRows(Runnable onFinished) {
         if (state.getDamage().intersects(nextKey, endKey)) {
+            changedTokens = null;
             markRowsIncomplete();
             state.getCopyWriter().deleteDamagedRows(nextKey, endKey);
         }
-        Span span = new Span(nextKey, endKey, false, Span.UNLIMITED, settings.chunkBytes());
-        rowStore.read(List.of(span), pages -> {
+        long[] tokens = listNextTokens();
+        byte[] limitKey =
+                tokens == null || tokens.length < tokensPerChunk ? endKey : Keys.getTokenEnd(tokens[tokens.length - 1]);
+        List<Span> spans = ComparedRows.createSpans(nextKey, limitKey, tokens, settings.chunkBytes());
+        Consumer<@Nullable List<Page>> onRead = pages -> {
             if (pages != null) {
-                loadedRows = pages.getFirst().rows();
-                loadedEndKey = pages.getFirst().getEndKey(endKey);
+                Page page = ComparedRows.joinPages(pages);
+                loadedRows = page.rows();
+                loadedTokens = tokens;
+                loadedEndKey = page.getEndKey(limitKey);
+                tokensPerChunk = page.isTruncated()
+                        ? Math.ceilDiv(tokensPerChunk, 2)
+                        : Math.min(MAX_TOKENS_PER_CHUNK, tokensPerChunk + 1);
             }
             onFinished.run();
-        });
+        };
+        if (spans.isEmpty()) {
+            onRead.accept(List.of());
+        } else {
+            rowStore.read(spans, onRead);
+        }
     }
 
     RowDigests createDigests() {
         long salt = random.nextLong();
         int maxSegmentBytes = settings.chunkBytes() / SEGMENTS_PER_CHUNK;
-        return new RowDigests(nextKey, loadedEndKey, salt, Segments.createSegments(loadedRows, salt, maxSegmentBytes));
+        return new RowDigests(
+                nextKey, loadedEndKey, salt, Segments.createSegments(loadedRows, salt, maxSegmentBytes), loadedTokens);
     }
 
     /** Moves past the interval in which a source has compared {@code digests}. */
@@ -110,6 +137,17 @@ final class RowCursor {
             markRowsIncomplete();
         }
         return changes;
+    }
+
+    private long @Nullable [] listNextTokens() {
+        if (changedTokens == null) {
+            return null;
+        }
+        long token = Keys.getToken(nextKey);
+        int foundIndex = Arrays.binarySearch(changedTokens, token);
+        int index =
+                foundIndex < 0 ? ~foundIndex : foundIndex + (Arrays.equals(nextKey, Keys.getTokenEnd(token)) ? 1 : 0);
+        return Arrays.copyOfRange(changedTokens, index, Math.min(changedTokens.length, index + tokensPerChunk));
     }
 
     /** A {@linkplain RangeCopy#isDeletionOnly deletion-only} copy leaves the rows complete until its first deletion. */

@@ -88,6 +88,8 @@ public enum Event {
     SNAPSHOT_BYTES,
     /** Bytes of this node's rows that snapshots compared with the source's. */
     SNAPSHOT_COMPARED_BYTES,
+    /** A snapshot began that compares only the tokens which the source has recorded as changed. */
+    SNAPSHOT_OF_CHANGED_TOKENS,
     /** A snapshot continued in a new session, at the key that it had reached. */
     SNAPSHOT_RESUMED,
     /** Sorted files of snapshot rows that the row store took over. */

@@ -33,6 +33,11 @@ public record CatchUpChunk(
         int drainedEpoch,
         @Nullable Status status)
         implements Message.Reply {
+    private static final int HAS_MORE_OUTCOMES = 1;
+
+    /** Set only at the feature level of release 0.7.0. */
+    private static final int HAS_CHANGED_TOKENS = 2;
+
     /**
      * What the receiver needs in order to continue, in this session or another.
      *
@@ -40,12 +45,14 @@ public record CatchUpChunk(
      * @param appliedBoundMicros above every transaction that they include
      * @param delayMicros when the source's streaming rate allows more rows
      * @param comparison null unless this answers {@link RowDigests}
+     * @param changedTokens in the first chunk of a snapshot, if known: no other token has an evicted transaction since {@link CatchUpRequest#fromMicros}
      */
     public record Status(
             boolean hasMoreOutcomes,
             long appliedBoundMicros,
             long delayMicros,
-            @Nullable Comparison comparison) {}
+            @Nullable Comparison comparison,
+            long @Nullable [] changedTokens) {}
 
     /** Below {@code endKey}, the chunk has every row except those of the segments at {@code equalIndexes}. */
     public record Comparison(byte[] endKey, BitSet equalIndexes) {}
@@ -65,13 +72,17 @@ public record CatchUpChunk(
         TxnCodec.writeBound(buffer.writeBoolean(isLast), complete);
         buffer.writeInt(drainedEpoch);
         if (status != null) {
-            buffer.writeBoolean(status.hasMoreOutcomes)
+            buffer.writeByte((status.hasMoreOutcomes ? HAS_MORE_OUTCOMES : 0)
+                            | (status.changedTokens == null ? 0 : HAS_CHANGED_TOKENS))
                     .writeLong(status.appliedBoundMicros)
                     .writeLong(status.delayMicros);
             buffer.writeNullable(
                     status.comparison,
                     (output, comparison) ->
                             output.writeBytes(comparison.endKey).writeBytes(comparison.equalIndexes.toByteArray()));
+            if (status.changedTokens != null) {
+                buffer.writeLongs(status.changedTokens);
+            }
         }
     }
 
@@ -94,10 +105,12 @@ public record CatchUpChunk(
     }
 
     private static Status readStatus(ByteReader buffer) {
+        int flags = buffer.readByte();
         return new Status(
-                buffer.readBoolean(),
+                (flags & HAS_MORE_OUTCOMES) != 0,
                 buffer.readLong(),
                 buffer.readLong(),
-                buffer.readNullable(input -> new Comparison(input.readBytes(), BitSet.valueOf(input.readBytes()))));
+                buffer.readNullable(input -> new Comparison(input.readBytes(), BitSet.valueOf(input.readBytes()))),
+                (flags & HAS_CHANGED_TOKENS) == 0 ? null : buffer.readLongs());
     }
 }

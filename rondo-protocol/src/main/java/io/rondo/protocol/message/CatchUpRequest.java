@@ -47,7 +47,7 @@ public record CatchUpRequest(
         buffer.writeList(exceptions, TxnCodec::writeTokenDependencies);
         if (rowRequest != null) {
             buffer.writeByte(rowRequest.priority.ordinal()).writeBoolean(rowRequest.needsRows);
-            buffer.writeNullable(rowRequest.digests, RowDigests::write);
+            RowDigests.write(buffer, rowRequest.digests);
         }
     }
 
@@ -69,6 +69,6 @@ public record CatchUpRequest(
                         : new RowRequest(
                                 CopyPriority.values()[buffer.readByte()],
                                 buffer.readBoolean(),
-                                buffer.readNullable(RowDigests::readFrom)));
+                                RowDigests.readFrom(buffer)));
     }
 }

@@ -3,28 +3,46 @@ package io.rondo.protocol.message;
 import io.rondo.protocol.bytes.ByteReader;
 import io.rondo.protocol.bytes.ByteWriter;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Describes all rows that the receiver of a copy has from {@code startKey} inclusive to {@code endKey} exclusive.
  *
  * @param salt the random first input of each hash
+ * @param tokens the sorted tokens to which the interval is restricted, or null for all
  */
-public record RowDigests(byte[] startKey, byte[] endKey, long salt, List<Segment> segments) {
+public record RowDigests(byte[] startKey, byte[] endKey, long salt, List<Segment> segments, long @Nullable [] tokens) {
+    private static final int ABSENT = 0;
+    private static final int ALL_TOKENS = 1;
+    private static final int LISTED_TOKENS = 2;
+
     /** The rows from {@code startKey} to the next segment, or to the end of the token if that comes first. */
     public record Segment(byte[] startKey, long hash) {}
 
-    static void write(ByteWriter buffer, RowDigests digests) {
+    static void write(ByteWriter buffer, @Nullable RowDigests digests) {
+        if (digests == null) {
+            buffer.writeByte(ABSENT);
+            return;
+        }
+        buffer.writeByte(digests.tokens == null ? ALL_TOKENS : LISTED_TOKENS);
         buffer.writeBytes(digests.startKey).writeBytes(digests.endKey).writeLong(digests.salt);
         buffer.writeList(
                 digests.segments,
                 (output, segment) -> output.writeBytes(segment.startKey).writeLong(segment.hash));
+        if (digests.tokens != null) {
+            buffer.writeLongs(digests.tokens);
+        }
     }
 
-    static RowDigests readFrom(ByteReader buffer) {
-        return new RowDigests(
-                buffer.readBytes(),
-                buffer.readBytes(),
-                buffer.readLong(),
-                buffer.readList(input -> new Segment(input.readBytes(), input.readLong())));
+    static @Nullable RowDigests readFrom(ByteReader buffer) {
+        int format = buffer.readByte();
+        return format == ABSENT
+                ? null
+                : new RowDigests(
+                        buffer.readBytes(),
+                        buffer.readBytes(),
+                        buffer.readLong(),
+                        buffer.readList(input -> new Segment(input.readBytes(), input.readLong())),
+                        format == ALL_TOKENS ? null : buffer.readLongs());
     }
 }

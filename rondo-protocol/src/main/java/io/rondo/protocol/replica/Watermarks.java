@@ -14,6 +14,7 @@ import io.rondo.protocol.runtime.FailureDetector;
 import io.rondo.protocol.runtime.Identity;
 import io.rondo.protocol.runtime.Outbox;
 import io.rondo.protocol.runtime.Scheduler;
+import io.rondo.protocol.state.History;
 import io.rondo.protocol.state.RangeState;
 import io.rondo.protocol.state.ReplicaState;
 import io.rondo.protocol.txn.Bound;
@@ -97,6 +98,7 @@ public final class Watermarks {
         }
         adopt(range, progress.watermark());
         advance(range, reports);
+        forgetChangesIfCaughtUp(range, reports);
         trimHistory(range);
         if (progress.isReplyExpected()) {
             reportTo(sender.nodeId(), range, false);
@@ -211,6 +213,18 @@ public final class Watermarks {
             mask |= nodeFilter.test(shards.voters().get(index)) ? 1 << index : 0;
         }
         return mask;
+    }
+
+    private void forgetChangesIfCaughtUp(RangeState range, Reports reports) {
+        History history = range.getHistory();
+        if (history.getChangedTokenCount() > 0) {
+            Shards shards = ring.getShards(range.getIndex());
+            if (shards.voters().stream()
+                    .allMatch(nodeId ->
+                            reports.progress.getComplete(nodeId).getLowestMicros() >= history.getFloorMicros())) {
+                history.forgetChangedTokens();
+            }
+        }
     }
 
     private void trimHistory(RangeState range) {

@@ -1,11 +1,17 @@
 package io.rondo.protocol.state;
 
+import static java.util.Objects.requireNonNull;
+
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Where the journal has the outcomes that a range has evicted, in timestamp order, so that a replica that lags can catch
- * up without a snapshot. It holds every applied transaction from its floor up to the watermark.
+ * up without a snapshot. It holds every applied transaction from its floor up to the watermark. Once the journal's limit has
+ * raised the floor past a replica, it records which tokens change, so that the replica's snapshot can skip the others.
  */
 public final class History {
     public static final long NOT_PINNED = Long.MAX_VALUE;
@@ -15,6 +21,12 @@ public final class History {
 
     private final LongArrayList timestampsMicros = new LongArrayList();
     private final LongArrayList positions = new LongArrayList();
+    private final LongArrayList tokens = new LongArrayList();
+
+    /** The tokens of all evicted transactions from {@code changesFloorMicros} on. Null unless the history's limit has passed a replica. */
+    private @Nullable LongSet changedTokens;
+
+    private long changesFloorMicros;
     private long floorMicros;
     private long pinnedMicros = NOT_PINNED;
     private long oldestPosition = ReplicaState.NO_POSITION;
@@ -60,6 +72,8 @@ public final class History {
         if (count > 0) {
             timestampsMicros.removeElements(0, count);
             positions.removeElements(0, count);
+            tokens.removeElements(0, count);
+            tokens.trim(2 * positions.size());
             timestampsMicros.trim(2 * positions.size());
             positions.trim(2 * positions.size());
             oldestPosition = positions.longStream().min().orElse(ReplicaState.NO_POSITION);
@@ -69,6 +83,11 @@ public final class History {
     /** Raises the floor until no record below {@code position} is needed, or if {@code keepsPinned}, at most to the pin. */
     public void forgetRecordsBelow(long position, boolean keepsPinned) {
         if (oldestPosition < position) {
+            if (changedTokens == null) {
+                changedTokens = new LongOpenHashSet();
+                tokens.forEach(changedTokens::add);
+                changesFloorMicros = floorMicros;
+            }
             int index = positions.size() - 1;
             while (positions.getLong(index) >= position) {
                 index--;
@@ -77,11 +96,32 @@ public final class History {
         }
     }
 
+    /** The sorted tokens of the evicted transactions at or above {@code micros}, and perhaps others. Null if they are unknown. */
+    public long @Nullable [] findChangedTokens(long micros) {
+        return changedTokens == null || micros < changesFloorMicros
+                ? null
+                : changedTokens.longStream().sorted().toArray();
+    }
+
+    /** 0 unless they are being recorded. */
+    public int getChangedTokenCount() {
+        return changedTokens == null ? 0 : changedTokens.size();
+    }
+
+    public void forgetChangedTokens() {
+        changedTokens = null;
+    }
+
+    void addChangedToken(long token) {
+        requireNonNull(changedTokens).add(token);
+    }
+
     /** Only the transactions of a former exception of the watermark belong before the end. */
-    void add(long micros, long position) {
+    void add(long micros, long position, long token) {
         int index = countBelow(micros + 1);
         timestampsMicros.add(index, micros);
         positions.add(index, position);
+        tokens.add(index, token);
         oldestPosition = Math.min(oldestPosition, position);
     }
 

@@ -274,7 +274,12 @@ final class ReplicaIndexes {
         if (history.getFloorMicros() < watermark.getHighestMicros()) {
             range.findApplied(txn -> txn.micros() >= history.getFloorMicros()
                             && txn.micros() < range.getWatermarkMicros(txn.token()))
-                    .forEach(txn -> history.add(txn.micros(), txn.position()));
+                    .forEach(txn -> history.add(txn.micros(), txn.position(), txn.token()));
+        }
+        if (!range.isCurrent()) {
+            history.forgetChangedTokens();
+        } else if (history.getChangedTokenCount() > 0) {
+            range.applied.forEachToken(history::addChangedToken);
         }
         removeBelow(range, range.getWatermark());
     }

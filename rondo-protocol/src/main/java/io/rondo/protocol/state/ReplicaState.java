@@ -514,6 +514,7 @@ public final class ReplicaState {
         range.drainedEpoch = lossEpoch;
         range.setComplete(Bound.of(micros));
         range.history.raiseFloor(micros);
+        range.history.forgetChangedTokens();
         indexes.evictBelow(range, range.getComplete());
         range.statusPosition = records.appendRange(range);
     }

@@ -8,9 +8,9 @@ class HistoryTest {
     @Test
     void forgettingRecordRaisesFloorAboveItsTimestamp() {
         History history = new History();
-        history.add(10, 500);
-        history.add(20, 100);
-        history.add(30, 700);
+        history.add(10, 500, 0);
+        history.add(20, 100, 0);
+        history.add(30, 700, 0);
 
         history.forgetRecordsBelow(200, false);
 

@@ -46,6 +46,42 @@ class CatchUpScenarioTest {
     }
 
     @Test
+    void unchangedTokensAreNotRead() {
+        exceedHistory();
+        scenario.restart(3);
+        scenario.finish();
+
+        assertThat(scenario.getEventCount(Event.CATCH_UP_FROM_SNAPSHOT)).isEqualTo(1);
+        assertThat(scenario.getEventCount(Event.SNAPSHOT_COMPARED_BYTES)).isBetween(1L, (long) ROW_BYTES);
+    }
+
+    @Test
+    void tokensThatChangeBeforeAndAfterTheHistoryLimitAreCopied() {
+        scenario.awaitSuccess(scenario.submit(2, new Statement(Statement.Kind.DELETE, TOKEN_A2, 5, 0)));
+        exceedHistory();
+        scenario.awaitSuccess(scenario.submit(2, new Statement(Statement.Kind.PUT, TOKEN_A + 1, 1, 10)));
+        scenario.runFor(5 * SECOND);
+        scenario.restart(3);
+        scenario.finish();
+
+        assertThat(scenario.getEventCount(Event.SNAPSHOT_OF_CHANGED_TOKENS)).isEqualTo(1);
+    }
+
+    @Test
+    void restartedSourcesCompareAllTokens() {
+        scenario.awaitSuccess(scenario.submit(2, new Statement(Statement.Kind.DELETE, TOKEN_A2, 5, 0)));
+        exceedHistory();
+        scenario.restart(1);
+        scenario.restart(2);
+        exceedHistory();
+        scenario.restart(3);
+        scenario.finish();
+
+        assertThat(scenario.getEventCount(Event.CATCH_UP_FROM_SNAPSHOT)).isEqualTo(1);
+        assertThat(scenario.getEventCount(Event.SNAPSHOT_OF_CHANGED_TOKENS)).isZero();
+    }
+
+    @Test
     void snapshotResumesAtAnotherSourceUnderWrites() {
         writeLargeRows();
         exceedHistory();
