@@ -311,7 +311,7 @@ public final class ArchiveRestore implements AutoCloseable {
         return new RowSelection(
                 Stream.concat(
                                 Stream.of(Partition.NO_TABLE),
-                                metadata.decodeSchema().getTables().map(Table::id))
+                                metadata.decodeSchema().getTables().flatMap(Table::streamIds))
                         .collect(Collectors.toSet()),
                 Partition.NO_TABLE,
                 List.of());

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The keyspaces that users have created.
  *
- * @param nextTableId above the ID of every table that has ever existed
+ * @param nextTableId above the ID of every table and index that has ever existed
  * @param fenceVersion the register version of the last change that altered, truncated or dropped a table. A plan from
  *     an earlier version may name retired IDs, and must not run.
  * @param isRestoring whether a restore has yet to write some of the rows
@@ -74,7 +74,7 @@ public record Schema(
 
     /** Matches the IDs that DROP and TRUNCATE have retired. No later schema uses them, so their rows are garbage. */
     public IntPredicate getRetiredTableIds() {
-        Set<Integer> liveIds = getTables().map(Table::id).collect(Collectors.toSet());
+        Set<Integer> liveIds = getTables().flatMap(Table::streamIds).collect(Collectors.toSet());
         return id -> id > 0 && id < nextTableId && !liveIds.contains(id);
     }
 
@@ -179,7 +179,7 @@ public record Schema(
         SchemaHistory newHistory = previous == null
                 ? history
                 : history.withChange(previous.tables(), newTables).evictOldest(newKeyspaces);
-        int highestId = newTables.values().stream().mapToInt(Table::id).max().orElse(0);
+        int highestId = newTables.values().stream().flatMap(Table::streamIds).reduce(0, Math::max);
         return new Schema(
                 newKeyspaces,
                 Math.max(nextTableId, highestId + 1),

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** The stored form of a {@link Schema}. Enum ordinals are part of the format. */
 public final class SchemaCodec implements StoredValue.Codec<Schema> {
@@ -39,6 +40,9 @@ public final class SchemaCodec implements StoredValue.Codec<Schema> {
 
     /** The constraints of the column follow. Set only at the feature level of release 0.7.0. */
     private static final int HAS_CONSTRAINTS = 4;
+
+    /** The index on the column follows. Set only at the feature level of release 0.7.0. */
+    private static final int HAS_INDEX = 8;
 
     /** Reads {@link Schema#fenceVersion}, which follows the format version, without decoding the rest of {@code value}. */
     public static long readFenceVersion(Register.Value value) {
@@ -191,14 +195,17 @@ public final class SchemaCodec implements StoredValue.Codec<Schema> {
     private static void writeFormerColumn(FormerColumn former, ByteWriter writer) {
         writer.writeString(former.keyspace());
         writer.writeString(former.table());
-        writeColumn(former.column(), List.of(), writer);
+        writeColumn(former.column(), List.of(), null, writer);
         writer.writeBoolean(former.isDropped());
     }
 
     private static FormerColumn readFormerColumn(ByteReader reader) {
         String keyspace = reader.readString();
         return new FormerColumn(
-                keyspace, reader.readString(), readColumn(reader, keyspace, new ArrayList<>()), reader.readBoolean());
+                keyspace,
+                reader.readString(),
+                readColumn(reader, keyspace, new ArrayList<>(), new ArrayList<>()),
+                reader.readBoolean());
     }
 
     private static void writeKeyspace(Keyspace keyspace, ByteWriter writer) {
@@ -218,7 +225,9 @@ public final class SchemaCodec implements StoredValue.Codec<Schema> {
     private static void writeTable(Table table, ByteWriter writer) {
         writer.writeString(table.name());
         writer.writeVarint(table.id())
-                .writeList(table.columns(), (target, each) -> writeColumn(each, table.getConstraints(each), target))
+                .writeList(
+                        table.columns(),
+                        (target, each) -> writeColumn(each, table.getConstraints(each), table.findIndex(each), target))
                 .writeVarint(table.nextColumnId())
                 .writeVarint(table.defaultTtlSeconds());
         writer.writeString(table.comment());
@@ -226,18 +235,21 @@ public final class SchemaCodec implements StoredValue.Codec<Schema> {
 
     private static Table readTable(ByteReader reader, String keyspace) {
         List<Constraint> constraints = new ArrayList<>();
+        List<Index> indexes = new ArrayList<>();
         return new Table(
                 keyspace,
                 reader.readString(),
                 reader.readVarint(),
-                reader.readList(input -> readColumn(input, keyspace, constraints)),
+                reader.readList(input -> readColumn(input, keyspace, constraints, indexes)),
                 reader.readVarint(),
                 reader.readVarint(),
                 reader.readString(),
-                constraints);
+                constraints,
+                indexes);
     }
 
-    private static void writeColumn(Column column, List<Constraint> constraints, ByteWriter writer) {
+    private static void writeColumn(
+            Column column, List<Constraint> constraints, @Nullable Index index, ByteWriter writer) {
         writer.writeString(column.name());
         writer.writeVarint(column.id());
         writeType(column.type(), writer);
@@ -245,14 +257,19 @@ public final class SchemaCodec implements StoredValue.Codec<Schema> {
                 .writeVarint(column.position() + 1L)
                 .writeByte((column.isDescending() ? IS_DESCENDING : 0)
                         | (column.hasCanonicalNan() ? HAS_CANONICAL_NAN : 0)
-                        | (constraints.isEmpty() ? 0 : HAS_CONSTRAINTS));
+                        | (constraints.isEmpty() ? 0 : HAS_CONSTRAINTS)
+                        | (index == null ? 0 : HAS_INDEX));
         if (!constraints.isEmpty()) {
             writer.writeList(constraints, (target, each) -> each.write(target));
         }
+        if (index != null) {
+            index.write(writer);
+        }
     }
 
-    /** Adds the constraints of the column to {@code constraints}. */
-    private static Column readColumn(ByteReader reader, String keyspace, List<Constraint> constraints) {
+    /** Adds the constraints of the column to {@code constraints}, and its index to {@code indexes}. */
+    private static Column readColumn(
+            ByteReader reader, String keyspace, List<Constraint> constraints, List<Index> indexes) {
         String name = reader.readString();
         int id = reader.readVarint();
         DataType type = readType(reader, keyspace);
@@ -261,6 +278,9 @@ public final class SchemaCodec implements StoredValue.Codec<Schema> {
         int flags = reader.readByte();
         if ((flags & HAS_CONSTRAINTS) != 0) {
             constraints.addAll(reader.readList(input -> Constraint.read(input, id)));
+        }
+        if ((flags & HAS_INDEX) != 0) {
+            indexes.add(Index.read(reader, id));
         }
         return new Column(
                 name, id, type, kind, position, (flags & IS_DESCENDING) != 0, (flags & HAS_CANONICAL_NAN) != 0);

@@ -1,11 +1,13 @@
 package io.rondo.cql.schema;
 
 import io.rondo.cql.CqlException;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param columns in the order of {@code SELECT *}: partition key, clustering key, then static and regular columns by name
  * @param nextColumnId above the ID of every column that the table has ever had
  * @param constraints by column ID, and for one column the validated one first
+ * @param indexes by column ID, and at most one for each column
  */
 public record Table(
         String keyspace,
@@ -25,7 +28,8 @@ public record Table(
         int nextColumnId,
         int defaultTtlSeconds,
         String comment,
-        List<Constraint> constraints) {
+        List<Constraint> constraints,
+        List<Index> indexes) {
     private static final Comparator<Column> COLUMN_ORDER = Comparator.comparing(Column::kind)
             .thenComparingInt(Column::position)
             .thenComparing(Column::name);
@@ -35,6 +39,9 @@ public record Table(
     public Table {
         columns = columns.stream().sorted(COLUMN_ORDER).toList();
         constraints = constraints.stream().sorted(CONSTRAINT_ORDER).toList();
+        indexes = indexes.stream()
+                .sorted(Comparator.comparingInt(Index::columnId))
+                .toList();
     }
 
     public Table(
@@ -45,7 +52,7 @@ public record Table(
             int nextColumnId,
             int defaultTtlSeconds,
             String comment) {
-        this(keyspace, name, id, columns, nextColumnId, defaultTtlSeconds, comment, List.of());
+        this(keyspace, name, id, columns, nextColumnId, defaultTtlSeconds, comment, List.of(), List.of());
     }
 
     public List<Column> getColumns(Column.Kind kind) {
@@ -97,20 +104,56 @@ public record Table(
     }
 
     public Table withConstraints(List<Constraint> newConstraints) {
-        return new Table(keyspace, name, id, columns, nextColumnId, defaultTtlSeconds, comment, newConstraints);
+        return new Table(
+                keyspace, name, id, columns, nextColumnId, defaultTtlSeconds, comment, newConstraints, indexes);
     }
 
     public Table withOptions(int newDefaultTtlSeconds, String newComment) {
-        return new Table(keyspace, name, id, columns, nextColumnId, newDefaultTtlSeconds, newComment, constraints);
+        return new Table(
+                keyspace, name, id, columns, nextColumnId, newDefaultTtlSeconds, newComment, constraints, indexes);
     }
 
-    public Table withId(int newId) {
-        return new Table(keyspace, name, newId, columns, nextColumnId, defaultTtlSeconds, comment, constraints);
+    public Table withIndexes(List<Index> newIndexes) {
+        return new Table(
+                keyspace, name, id, columns, nextColumnId, defaultTtlSeconds, comment, constraints, newIndexes);
+    }
+
+    /** This table without rows: it has the ID {@code firstId}, and its indexes have the following ones. */
+    public Table withIdsFrom(int firstId, Index.State indexState) {
+        List<Index> emptyIndexes = new ArrayList<>();
+        for (Index index : indexes) {
+            int indexId = firstId + 1 + emptyIndexes.size();
+            emptyIndexes.add(
+                    new Index(index.name(), indexId, index.columnId(), index.isUnique(), indexState, Index.NO_BUILDER));
+        }
+        return new Table(
+                keyspace, name, firstId, columns, nextColumnId, defaultTtlSeconds, comment, constraints, emptyIndexes);
+    }
+
+    /** The table IDs under which the rows and the index entries of this table are stored. */
+    public Stream<Integer> streamIds() {
+        return Stream.concat(Stream.of(id), indexes.stream().map(Index::id));
+    }
+
+    public @Nullable Index findIndex(Column column) {
+        for (Index index : indexes) {
+            if (index.columnId() == column.id()) {
+                return index;
+            }
+        }
+        return null;
+    }
+
+    public Column getColumn(Index index) {
+        return columns.stream()
+                .filter(column -> column.id() == index.columnId())
+                .findAny()
+                .orElseThrow();
     }
 
     /** This table without what affects no result. */
     Table withoutCommentAndConstraints() {
-        return comment.isEmpty() && constraints.isEmpty()
+        return comment.isEmpty() && constraints.isEmpty() && indexes.isEmpty()
                 ? this
                 : new Table(keyspace, name, id, columns, nextColumnId, defaultTtlSeconds, "");
     }
@@ -128,7 +171,8 @@ public record Table(
                 comment,
                 constraints.stream()
                         .filter(constraint -> columnIds.contains(constraint.columnId()))
-                        .toList());
+                        .toList(),
+                indexes);
     }
 
     @Override

@@ -11,6 +11,7 @@ import io.rondo.cql.system.SystemSchema;
 import io.rondo.cql.type.DataType;
 import io.rondo.cql.type.UserType;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -56,7 +57,8 @@ public final class RestoredTables {
                 source.nextColumnId(),
                 source.defaultTtlSeconds(),
                 comment,
-                source.constraints().stream().filter(Constraint::isValidated).toList()));
+                source.constraints().stream().filter(Constraint::isValidated).toList(),
+                List.of()));
         Map<String, UserType> types = new HashMap<>(keyspace.types());
         table.columns().forEach(column -> addUserTypes(column.type(), types));
         return live.withKeyspace(new Keyspace(keyspace.name(), types, keyspace.tables()).withTable(table));
