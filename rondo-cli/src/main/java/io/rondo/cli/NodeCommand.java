@@ -32,6 +32,11 @@ public final class NodeCommand implements Callable<Integer> {
     private @Nullable String zone;
 
     @Option(
+            names = "--datacenter",
+            description = "The name that drivers see. Of several, each has one replica. Default: dc1.")
+    private @Nullable String datacenter;
+
+    @Option(
             names = {"--data-directory", "--data-dir"},
             paramLabel = "DIRECTORY",
             description = "Created if it is missing.")
@@ -85,6 +90,7 @@ public final class NodeCommand implements Callable<Integer> {
         settings.forEach(values::override);
         overrideIfSet(values, "address", address);
         overrideIfSet(values, "zone", zone);
+        overrideIfSet(values, "datacenter", datacenter);
         overrideIfSet(values, "data_directory", dataDirectory);
         overrideIfSet(values, "seeds", seeds);
         overrideIfSet(values, "tls_directory", tlsDirectory);

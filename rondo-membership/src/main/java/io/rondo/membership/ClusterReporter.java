@@ -2,8 +2,10 @@ package io.rondo.membership;
 
 import io.rondo.membership.clock.TimeFormat;
 import io.rondo.membership.gossip.StatusTable;
+import io.rondo.membership.ring.RangeShortage;
 import io.rondo.membership.runtime.ClusterClock;
 import io.rondo.membership.state.ClusterState;
+import io.rondo.membership.state.FailureDomains;
 import io.rondo.membership.state.Liveness;
 import io.rondo.membership.state.Move;
 import io.rondo.membership.state.Node;
@@ -92,6 +94,7 @@ final class ClusterReporter {
                     + state.replicationFactor());
         }
         problems.addAll(listSharedZones(state));
+        RangeShortage.describeShortage(state).ifPresent(problems::add);
         List<Integer> olderNodeIds = state.nodes().stream()
                 .filter(node -> node.descriptor().release() < NodeDescriptor.CURRENT_RELEASE)
                 .map(Node::id)
@@ -114,13 +117,14 @@ final class ClusterReporter {
 
     /** Zones with more replicas of a range than an even spread over at least three zones gives. A cluster of one zone is exempt. */
     private static List<String> listSharedZones(ClusterState state) {
-        long zoneCount = state.nodes().stream().map(Node::getZone).distinct().count();
+        FailureDomains domains = FailureDomains.of(state.nodes());
+        int zoneCount = FailureDomains.countDomains(state.nodes());
         long maxPerZone =
                 zoneCount == 1 ? Long.MAX_VALUE : Math.ceilDiv(state.replicationFactor(), Math.max(3, zoneCount));
         Map<String, List<Integer>> rangesByZone = new TreeMap<>();
         for (int range = 0; range < state.topology().ranges().dataRangeCount(); range++) {
             List<String> zones = state.getReplicas(range).stream()
-                    .mapToObj(nodeId -> state.getNode(nodeId).getZone())
+                    .mapToObj(nodeId -> domains.getDomain(state.getNode(nodeId)))
                     .toList();
             for (String zone : new TreeSet<>(zones)) {
                 if (Collections.frequency(zones, zone) > maxPerZone) {
@@ -129,8 +133,8 @@ final class ClusterReporter {
             }
         }
         return rangesByZone.entrySet().stream()
-                .map(entry -> entry.getValue().size() + " ranges have several replicas in zone '" + entry.getKey()
-                        + "', among them "
+                .map(entry -> entry.getValue().size() + " ranges have several replicas in "
+                        + domains.formatDomain(entry.getKey()) + ", among them "
                         + entry.getValue().stream().limit(MAX_LISTED_RANGES).toList())
                 .toList();
     }

@@ -139,10 +139,10 @@ public final class Membership {
             }
             ClusterState state = ClusterStateCodec.decode(cluster.getCached());
             Node self = state.findNode(getHostId());
-            if (self != null && !self.getZone().equals(config.descriptor().zone())) {
-                throw new IllegalArgumentException(
-                        "zone is '" + config.descriptor().zone() + "', but this data directory joined in zone '"
-                                + self.getZone() + "'");
+            if (self != null) {
+                config.descriptor().findLocationChange(self.descriptor()).ifPresent(message -> {
+                    throw new IllegalArgumentException(message);
+                });
             }
             context.setRegisteredState(state);
             context.setState(state);

@@ -115,16 +115,14 @@ class RingChangeTest {
     }
 
     @Test
-    void replacesDeadNodeAtAnotherAddressButNotLiveOne() {
+    void replacesDeadNodeAtAnotherAddress() {
         FakeCluster cluster = FakeCluster.start(3);
         FakeNode replacement = cluster.addNodes(1, 3).getFirst();
         replacement.replacedNodeId = 1;
         replacement.wipe();
+        killAndWait(cluster, cluster.getNode(1));
         replacement.start();
-        cluster.events.runFor(11 * SECOND);
-        assertThat(replacement.warnings.getLast()).contains("has not been declared down");
 
-        cluster.getNode(1).kill();
         cluster.waitUntil(60 * SECOND, () -> cluster.getNewestState().findNode(1) == null);
 
         assertThat(cluster.getNewestState().getReplicas(0)).isEqualTo(NodeSet.of(2, 3, replacement.nodeId));

@@ -112,7 +112,7 @@ class UpgradeTest {
         mixed.addNodes(1, 1);
         FakeNode translated = mixed.addStoppedNode("z2");
         translated.descriptor = new NodeDescriptor(
-                translated.descriptor.address(), 9042, 9180, "z2", FeatureLevel.RELEASE_0_7, "192.0.2.9", "dc1");
+                translated.descriptor.address(), 9042, 9180, "z2", FeatureLevel.RELEASE_0_7, "192.0.2.9", "dc1", 1);
         translated.start();
         FakeNode last = mixed.addStoppedNode("z3");
         last.descriptor = last.descriptor.withRelease(FeatureLevel.RELEASE_0_6);

@@ -2,12 +2,14 @@ package io.rondo.server;
 
 import static java.util.Objects.requireNonNull;
 
+import io.rondo.cql.ddl.Replication;
 import io.rondo.cql.system.ClusterView;
 import io.rondo.membership.Membership;
 import io.rondo.membership.register.RegisterName;
 import io.rondo.membership.ring.RingTokens;
 import io.rondo.membership.state.Address;
 import io.rondo.membership.state.ClusterState;
+import io.rondo.membership.state.FailureDomains;
 import io.rondo.membership.state.Node;
 import io.rondo.membership.state.NodeState;
 import io.rondo.protocol.api.Callback;
@@ -174,6 +176,11 @@ final class DriverView implements ClusterView {
     @Override
     public int getReplicationFactor() {
         return snapshot.state().replicationFactor();
+    }
+
+    @Override
+    public Replication getReplication() {
+        return new Replication(FailureDomains.listDatacenters(snapshot.state().nodes()), getReplicationFactor());
     }
 
     @Override

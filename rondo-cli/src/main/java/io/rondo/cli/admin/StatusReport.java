@@ -97,7 +97,9 @@ public record StatusReport(ClusterStatus cluster, Map<Integer, NodeStatus> nodeS
                 "STREAMED_MIB",
                 "CLOCK_MS",
                 "SCRUB",
-                "LAST_SCRUB");
+                "LAST_SCRUB",
+                "DATACENTER",
+                "WEIGHT");
         for (ClusterStatus.Member member : cluster.nodes()) {
             NodeStatus status = nodeStatuses.get(member.id());
             table.addRow(
@@ -114,7 +116,9 @@ public record StatusReport(ClusterStatus cluster, Map<Integer, NodeStatus> nodeS
                     status == null ? "-" : "%.0f%%".formatted(100 * status.scrubProgress()),
                     status == null || status.lastScrubMicros() == 0
                             ? "-"
-                            : TimeFormat.formatInstant(status.lastScrubMicros()));
+                            : TimeFormat.formatInstant(status.lastScrubMicros()),
+                    member.datacenter(),
+                    member.weight());
         }
         table.print(output);
         if (cluster.clusterMicros() != 0) {

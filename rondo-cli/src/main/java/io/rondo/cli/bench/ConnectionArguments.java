@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -29,8 +30,11 @@ final class ConnectionArguments {
     @Option(names = "--port", description = "The CQL port.")
     private int port = ConnectionOptions.DEFAULT_PORT;
 
-    @Option(names = "--datacenter", paramLabel = "NAME", description = "The local datacenter.")
-    private String datacenter = "dc1";
+    @Option(
+            names = "--datacenter",
+            paramLabel = "NAME",
+            description = "The local datacenter. Default: that of the contact points.")
+    private @Nullable String datacenter;
 
     @Option(
             names = "--coordinators",

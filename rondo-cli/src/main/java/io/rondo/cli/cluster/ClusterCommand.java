@@ -31,7 +31,12 @@ public final class ClusterCommand extends FaultCommands {
      * @param pid null if the node is down
      */
     private record NodeReport(
-            int node, String address, String zone, @Nullable Long pid, String state) {}
+            int node,
+            String address,
+            String datacenter,
+            String zone,
+            @Nullable Long pid,
+            String state) {}
 
     @Spec
     private CommandSpec spec;
@@ -51,15 +56,20 @@ public final class ClusterCommand extends FaultCommands {
         for (LocalNode node : cluster.getNodes()) {
             Long pid = node.getProcess().findPid().stream().boxed().findFirst().orElse(null);
             String state = pid == null ? "down" : describeLiveNode(cluster, node);
-            reports.add(new NodeReport(node.number(), node.host(), node.getZone(), pid, state));
+            reports.add(new NodeReport(node.number(), node.host(), node.datacenter(), node.zone(), pid, state));
         }
         if (isJson) {
             spec.commandLine().getOut().println(Json.format(Map.of("nodes", reports)));
             return;
         }
-        Table table = new Table("NODE", "ADDRESS", "ZONE", "PID", "STATE");
+        Table table = new Table("NODE", "ADDRESS", "ZONE", "PID", "STATE", "DATACENTER");
         reports.forEach(report -> table.addRow(
-                report.node(), report.address(), report.zone(), Objects.toString(report.pid(), "-"), report.state()));
+                report.node(),
+                report.address(),
+                report.zone(),
+                Objects.toString(report.pid(), "-"),
+                report.state(),
+                report.datacenter()));
         table.print(spec.commandLine().getOut());
     }
 

@@ -2,6 +2,7 @@ package io.rondo.cli.cluster;
 
 import io.netty.util.NetUtil;
 import io.rondo.cli.CommandException;
+import io.rondo.membership.state.NodeDescriptor;
 import java.net.Inet4Address;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -15,6 +16,7 @@ import java.util.stream.Stream;
  *
  * @param nodeNumbers the current nodes, ascending
  * @param lastNodeNumber the highest number ever used
+ * @param datacenters which the nodes take in rotation; empty for the default
  * @param cpusPerNode 0 if the nodes are not pinned
  * @param jvmOptions in addition to those of the profile
  * @param settings keys of the node configuration
@@ -23,6 +25,7 @@ record ClusterLayout(
         String baseAddress,
         List<Integer> nodeNumbers,
         int lastNodeNumber,
+        List<String> datacenters,
         boolean hasTls,
         Profile profile,
         int cpusPerNode,
@@ -31,6 +34,7 @@ record ClusterLayout(
         Map<String, String> settings) {
 
     private static final int MAX_NODE_COUNT = 2000;
+    private static final int ZONE_COUNT = 3;
 
     static void checkNodeCount(int count) {
         if (count < 1 || count > MAX_NODE_COUNT) {
@@ -48,6 +52,7 @@ record ClusterLayout(
                 baseAddress,
                 numbers,
                 lastNodeNumber + count,
+                datacenters,
                 hasTls,
                 profile,
                 cpusPerNode,
@@ -61,7 +66,16 @@ record ClusterLayout(
                 .filter(number -> !removedNumbers.contains(number))
                 .toList();
         return new ClusterLayout(
-                baseAddress, numbers, lastNodeNumber, hasTls, profile, cpusPerNode, firstCpu, jvmOptions, settings);
+                baseAddress,
+                numbers,
+                lastNodeNumber,
+                datacenters,
+                hasTls,
+                profile,
+                cpusPerNode,
+                firstCpu,
+                jvmOptions,
+                settings);
     }
 
     /** The loopback address that is {@code number - 1} above the base. */
@@ -69,6 +83,17 @@ record ClusterLayout(
         int base = ByteBuffer.wrap(Inet4Address.ofLiteral(baseAddress).getAddress())
                 .getInt();
         return NetUtil.intToIpAddress(base + number - 1);
+    }
+
+    /** Of several datacenters, each is one zone. */
+    String getZone(int number) {
+        return "z" + ((number - 1) % (datacenters.size() > 1 ? datacenters.size() : ZONE_COUNT) + 1);
+    }
+
+    String getDatacenter(int number) {
+        return datacenters.isEmpty()
+                ? settings.getOrDefault("datacenter", NodeDescriptor.DEFAULT_DATACENTER)
+                : datacenters.get((number - 1) % datacenters.size());
     }
 
     /** The argument of {@code taskset} for a node, if it is pinned. */

@@ -34,10 +34,20 @@ abstract class FaultCommands {
         cluster.updateFaults(plan -> plan.withClockOffset(hosts, toMicros(offsetMillis)));
     }
 
-    @Command(name = "delay", description = "Delays the traffic between zones, or all traffic of the selected nodes.")
+    @Command(
+            name = "delay",
+            description =
+                    "Delays the traffic between zones, or all traffic of the selected nodes. Different delays add up.")
     void delayTraffic(
             @Mixin DirectoryOption directory,
             @ArgGroup @Nullable NodeSelection selection,
+            @Option(
+                            names = "--between",
+                            split = ",",
+                            paramLabel = "NAME",
+                            description = "Only between these two zones or datacenters.")
+                    @Nullable
+                    List<String> pair,
             @Option(
                             names = "--rtt-ms",
                             required = true,
@@ -55,7 +65,14 @@ abstract class FaultCommands {
         checkRange("--jitter-ms", jitterMillis, 0, MAX_DELAY_MILLIS);
         LocalCluster cluster = directory.openCluster();
         LinkFault fault = new LinkFault(toMicros(roundTripMillis / 2), toMicros(jitterMillis / 2), 1);
-        if (selection == null) {
+        if (pair != null) {
+            if (selection != null) {
+                throw new CommandException("--between excludes a selection of nodes");
+            }
+            Set<String> zones = findZonePair(cluster, pair);
+            cluster.updateFaults(plan ->
+                    plan.withRule("delay " + zones, new FaultRule(FaultRule.Scope.BETWEEN_NAMED_ZONES, zones, fault)));
+        } else if (selection == null) {
             cluster.updateFaults(
                     plan -> plan.withRule("delay", new FaultRule(FaultRule.Scope.BETWEEN_ZONES, Set.of(), fault)));
         } else {
@@ -128,6 +145,22 @@ abstract class FaultCommands {
     @Command(name = "heal", description = "Ends partitions, delays, loss and skew.")
     void healCluster(@Mixin DirectoryOption directory) throws IOException {
         directory.openCluster().updateFaults(_ -> FaultPlan.NONE);
+    }
+
+    private static Set<String> findZonePair(LocalCluster cluster, List<String> names) {
+        Set<String> zones = new TreeSet<>();
+        Set<String> knownNames = new TreeSet<>();
+        for (LocalNode node : cluster.getNodes()) {
+            knownNames.addAll(List.of(node.zone(), node.datacenter()));
+            if (names.contains(node.zone()) || names.contains(node.datacenter())) {
+                zones.add(node.zone());
+            }
+        }
+        if (names.size() != 2 || zones.size() != 2 || !knownNames.containsAll(names)) {
+            throw new CommandException("--between must be two zones or two datacenters of %s: %s"
+                    .formatted(knownNames, String.join(",", names)));
+        }
+        return zones;
     }
 
     private static void setNodeRules(LocalCluster cluster, String name, List<LocalNode> nodes, LinkFault fault)

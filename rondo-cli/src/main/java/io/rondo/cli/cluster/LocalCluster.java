@@ -2,6 +2,7 @@ package io.rondo.cli.cluster;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.rondo.cli.CommandException;
 import io.rondo.cli.Poller;
 import io.rondo.cli.admin.CertificatesCommand;
@@ -59,9 +60,13 @@ final class LocalCluster {
 
     static Optional<ClusterLayout> findLayout(Path directory) throws IOException {
         Path file = getLayoutFile(directory);
-        return DurableFiles.exists(file)
-                ? Optional.of(Json.MAPPER.readValue(file.toFile(), ClusterLayout.class))
-                : Optional.empty();
+        if (!DurableFiles.exists(file)) {
+            return Optional.empty();
+        }
+        ObjectNode layout = Json.MAPPER.readValue(file.toFile(), ObjectNode.class);
+        // A file of a release before 0.7.0 lacks this property.
+        layout.putIfAbsent("datacenters", layout.arrayNode());
+        return Optional.of(Json.MAPPER.treeToValue(layout, ClusterLayout.class));
     }
 
     static LocalCluster open(Path directory, PrintWriter progress) throws IOException {
@@ -85,7 +90,7 @@ final class LocalCluster {
         if (!layout.nodeNumbers().contains(number)) {
             throw new CommandException("there is no node " + number + "; the nodes are " + layout.nodeNumbers());
         }
-        return LocalNode.open(number, layout.getHost(number), directory.resolve("node" + number));
+        return LocalNode.open(number, layout, directory.resolve("node" + number));
     }
 
     AdminClient getClient() {
@@ -212,7 +217,7 @@ final class LocalCluster {
     /** Changes the fault file, and tells the running nodes. The others read it when they start or resume. */
     void updateFaults(UnaryOperator<FaultPlan> change) throws IOException {
         Map<String, String> zones =
-                getNodes().stream().collect(Collectors.toMap(LocalNode::host, LocalNode::getZone, (first, _) -> first));
+                getNodes().stream().collect(Collectors.toMap(LocalNode::host, LocalNode::zone, (first, _) -> first));
         // The file lock excludes other processes, but not other threads.
         synchronized (LocalCluster.class) {
             try (FileChannel channel = FileChannel.open(

@@ -22,17 +22,17 @@ import java.util.TreeMap;
 import org.apache.commons.io.FileUtils;
 
 /** One node of a local cluster. */
-record LocalNode(int number, String host, Path directory) {
-    private static final int ZONE_COUNT = 3;
+record LocalNode(int number, String host, String datacenter, String zone, Path directory) {
     private static final int LOG_TAIL_LINE_COUNT = 15;
 
     private static final String ADDRESS_FILE_NAME = "address";
 
-    /** The node is at {@code defaultHost}, unless {@link #saveHost} has given it another. */
-    static LocalNode open(int number, String defaultHost, Path directory) {
+    /** The node is at its address in {@code layout}, unless {@link #saveHost} has given it another. */
+    static LocalNode open(int number, ClusterLayout layout, Path directory) {
         Path file = directory.resolve(ADDRESS_FILE_NAME);
         try {
-            return new LocalNode(number, DurableFiles.exists(file) ? Files.readString(file) : defaultHost, directory);
+            String host = DurableFiles.exists(file) ? Files.readString(file) : layout.getHost(number);
+            return new LocalNode(number, host, layout.getDatacenter(number), layout.getZone(number), directory);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -40,10 +40,6 @@ record LocalNode(int number, String host, Path directory) {
 
     void saveHost(String newHost) throws IOException {
         DurableFiles.write(directory.resolve(ADDRESS_FILE_NAME), newHost.getBytes(UTF_8));
-    }
-
-    String getZone() {
-        return "z" + ((number - 1) % ZONE_COUNT + 1);
     }
 
     Address getAdminAddress() {
@@ -58,7 +54,10 @@ record LocalNode(int number, String host, Path directory) {
     void start(ClusterLayout layout, List<String> seeds, Path faultFile, Path tlsDirectory) throws IOException {
         Files.createDirectories(directory);
         Map<String, Object> settings = new TreeMap<>(layout.settings());
-        settings.putAll(Map.of("address", host, "zone", getZone(), "data_directory", "data", "seeds", seeds));
+        settings.putAll(Map.of("address", host, "zone", zone, "data_directory", "data", "seeds", seeds));
+        if (!layout.datacenters().isEmpty()) {
+            settings.put("datacenter", datacenter);
+        }
         if (layout.hasTls()) {
             settings.put("tls_directory", tlsDirectory.resolve(host).toString());
         }

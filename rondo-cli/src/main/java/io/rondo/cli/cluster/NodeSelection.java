@@ -17,6 +17,9 @@ final class NodeSelection {
     @Option(names = "--zone", description = "All nodes of a zone, such as z1.")
     private @Nullable String zone;
 
+    @Option(names = "--datacenter", description = "All nodes of a datacenter.")
+    private @Nullable String datacenter;
+
     @Option(names = "--all", description = "All nodes.")
     private boolean isAll;
 
@@ -25,10 +28,12 @@ final class NodeSelection {
             return numbers.stream().distinct().map(cluster::getNode).toList();
         }
         List<LocalNode> nodes = cluster.getNodes().stream()
-                .filter(node -> isAll || node.getZone().equals(zone))
+                .filter(node ->
+                        isAll || node.zone().equals(zone) || node.datacenter().equals(datacenter))
                 .toList();
         if (nodes.isEmpty()) {
-            throw new CommandException("there is no node in zone " + zone);
+            throw new CommandException(
+                    "there is no node in " + (zone == null ? "datacenter " + datacenter : "zone " + zone));
         }
         return nodes;
     }

@@ -15,8 +15,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -53,6 +55,14 @@ final class StartCommand implements Callable<Integer> {
             paramLabel = "ADDRESS",
             description = "The address of node 1. Default: " + DEFAULT_BASE_ADDRESS + ".")
     private @Nullable String baseAddress;
+
+    @Option(
+            names = "--datacenters",
+            split = ",",
+            paramLabel = "NAME",
+            description =
+                    "One name for all nodes, or one for each replica, which the nodes take in rotation. Default: dc1.")
+    private List<String> datacenters = new ArrayList<>();
 
     @Option(names = "--cpus-per-node", paramLabel = "N", description = "Pin each node to this many CPUs.")
     private @Nullable Integer cpusPerNode;
@@ -106,9 +116,10 @@ final class StartCommand implements Callable<Integer> {
         spec.commandLine()
                 .getOut()
                 .printf(
-                        "%d nodes serve CQL on port %d in datacenter dc1: %s%n",
+                        "%d nodes serve CQL on port %d in datacenter %s: %s%n",
                         cluster.getNodes().size(),
                         Addresses.CLIENT_PORT,
+                        nodes.stream().map(LocalNode::datacenter).distinct().collect(Collectors.joining(", ")),
                         String.join(",", LocalCluster.getHosts(cluster.getNodes())));
         return CommandLine.ExitCode.OK;
     }
@@ -138,6 +149,11 @@ final class StartCommand implements Callable<Integer> {
                     "--base-address is %s, but the existing cluster has %s; use another --dir, or delete %s with its data"
                             .formatted(baseAddress, base.baseAddress(), directory.getPath()));
         }
+        if (!datacenters.isEmpty() && !datacenters.equals(base.datacenters())) {
+            throw new CommandException(
+                    "--datacenters is %s, but the existing cluster was created with others; use another --dir"
+                            .formatted(String.join(",", datacenters)));
+        }
         int count = base.nodeNumbers().size();
         int cpuCount = Objects.requireNonNullElse(cpusPerNode, base.cpusPerNode());
         Profile selectedProfile = Objects.requireNonNullElse(profile, base.profile());
@@ -156,6 +172,7 @@ final class StartCommand implements Callable<Integer> {
                 base.baseAddress(),
                 base.nodeNumbers(),
                 base.lastNodeNumber(),
+                base.datacenters(),
                 base.hasTls() || hasTls,
                 selectedProfile,
                 cpuCount,
@@ -173,7 +190,16 @@ final class StartCommand implements Callable<Integer> {
         if (!NetUtil.isValidIpV4Address(address) || !address.startsWith("127.")) {
             throw new CommandException("--base-address must be an address in 127.0.0.0/8: " + address);
         }
-        return new ClusterLayout(address, List.of(), 0, false, Profile.DEFAULT, 0, 0, List.of(), Map.of())
+        int replicationFactor = ring.createRequest(List.of()).replicationFactor();
+        if (datacenters.size() > 1
+                && (datacenters.size() != replicationFactor
+                        || Set.copyOf(datacenters).size() != replicationFactor
+                        || count < replicationFactor)) {
+            throw new CommandException(
+                    "--datacenters must be one name, or %d different ones with a node in each, as the replication factor is %<d: %s"
+                            .formatted(replicationFactor, String.join(",", datacenters)));
+        }
+        return new ClusterLayout(address, List.of(), 0, datacenters, false, Profile.DEFAULT, 0, 0, List.of(), Map.of())
                 .addNodes(count);
     }
 
@@ -187,5 +213,9 @@ final class StartCommand implements Callable<Integer> {
         values.override("zone", "z1");
         values.override("data_directory", "data");
         NodeConfig.parse(values);
+        for (String datacenter : layout.datacenters()) {
+            values.override("datacenter", datacenter);
+            NodeConfig.parse(values);
+        }
     }
 }

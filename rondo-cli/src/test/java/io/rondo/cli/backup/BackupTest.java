@@ -82,7 +82,16 @@ class BackupTest {
             server.start();
             servers.add(server);
             members.add(new ClusterStatus.Member(
-                    nodeId, "127.0.0.1", server.getAddress().getPort(), "zone", NodeState.ACTIVE, true, 1, 1));
+                    nodeId,
+                    "127.0.0.1",
+                    server.getAddress().getPort(),
+                    "dc1",
+                    "zone",
+                    1,
+                    NodeState.ACTIVE,
+                    true,
+                    1,
+                    1));
         }
     }
 

@@ -45,7 +45,7 @@ public interface ClusterView {
     int getReplicationFactor();
 
     default Replication getReplication() {
-        return new Replication(getLocalNode().datacenter(), getReplicationFactor());
+        return new Replication(List.of(getLocalNode().datacenter()), getReplicationFactor());
     }
 
     Ranges getRanges();

@@ -67,7 +67,7 @@ public final class StatementWarmUp {
     public static void runStatements() {
         Clock clock = new ZeroClock();
         Schema schema = new SchemaEditor(
-                        Schema.EMPTY.withKeyspace(new Keyspace(KEYSPACE)), KEYSPACE, new Replication("", 1))
+                        Schema.EMPTY.withKeyspace(new Keyspace(KEYSPACE)), KEYSPACE, new Replication(List.of(""), 1))
                 .apply((SchemaStatement) StatementParser.parse(TABLE).statement());
         List<Plan> plans = STATEMENTS.stream()
                 .map(StatementParser::parse)

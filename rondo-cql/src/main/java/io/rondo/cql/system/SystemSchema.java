@@ -82,7 +82,7 @@ public final class SystemSchema {
         }
         try (InputStream input = requireNonNull(SystemSchema.class.getResourceAsStream("tables.cql"))) {
             for (String text : new String(input.readAllBytes(), UTF_8).strip().split("(?<=;)\\s+", -1)) {
-                schema = new SchemaEditor(schema, null, new Replication("", 1))
+                schema = new SchemaEditor(schema, null, new Replication(List.of(""), 1))
                         .apply((SchemaStatement) StatementParser.parse(text).statement());
             }
         } catch (IOException e) {

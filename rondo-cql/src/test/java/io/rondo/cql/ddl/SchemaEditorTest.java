@@ -25,7 +25,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SchemaEditorTest {
-    private static final Replication REPLICATION = new Replication("dc1", 3);
+    private static final Replication REPLICATION = new Replication(List.of("dc1"), 3);
     private static final QualifiedName TABLE = new QualifiedName("ks", "t");
 
     private Schema schema = Schema.EMPTY;

@@ -76,7 +76,7 @@ public final class TestSession {
 
     public void define(String cql) {
         SchemaStatement statement = (SchemaStatement) StatementParser.parse(cql).statement();
-        SchemaEditor editor = new SchemaEditor(schema, "ks", new Replication("dc1", 3));
+        SchemaEditor editor = new SchemaEditor(schema, "ks", new Replication(List.of("dc1"), 3));
         editor.setFeatureLevel(featureLevel);
         schema = editor.apply(statement);
     }

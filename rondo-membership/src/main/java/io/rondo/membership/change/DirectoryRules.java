@@ -4,6 +4,7 @@ import io.rondo.membership.message.ControlMessage.JoinRequest;
 import io.rondo.membership.state.Address;
 import io.rondo.membership.state.AdminResult;
 import io.rondo.membership.state.ClusterState;
+import io.rondo.membership.state.FailureDomains;
 import io.rondo.membership.state.Liveness;
 import io.rondo.membership.state.Node;
 import io.rondo.membership.state.NodeDescriptor;
@@ -13,6 +14,7 @@ import io.rondo.protocol.ring.NodeSet;
 import io.rondo.protocol.ring.Placement;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -49,18 +51,40 @@ record DirectoryRules(Liveness liveness) {
         if (!editor.hasFreeNodeId()) {
             return AdminResult.refuse("the cluster has used all of its node IDs");
         }
+        List<Node> remainingNodes = editor.getNodes().stream()
+                .filter(node -> node.state().isOwner() && !replacedNodes.contains(node))
+                .toList();
+        FailureDomains domains = FailureDomains.of(editor.getNodes());
+        List<String> datacenters = FailureDomains.listDatacenters(editor.getNodes());
+        String datacenter = request.descriptor().datacenter();
+        boolean lacksDatacenter = domains.areDatacenters()
+                && FailureDomains.listDatacenters(remainingNodes).size()
+                        < editor.getBase().replicationFactor();
+        boolean isNewDatacenter = !datacenters.contains(datacenter);
+        if (isNewDatacenter && !lacksDatacenter) {
+            return AdminResult.refuse("it is in datacenter '" + datacenter + "', but the cluster has its replicas in "
+                    + datacenters + "; correct its datacenter");
+        }
         for (Node replaced : replacedNodes) {
+            String domain = domains.getDomain(request.descriptor());
             if (replaced.state() != NodeState.REMOVING
-                    && !replaced.getZone().equals(request.descriptor().zone())) {
-                return AdminResult.refuse(
-                        "it is in zone '" + request.descriptor().zone() + "', and would replace " + replaced
-                                + " of zone '" + replaced.getZone() + "'; correct its zone or its address");
+                    && !isNewDatacenter
+                    && !domains.getDomain(replaced).equals(domain)) {
+                return AdminResult.refuse("it is in " + domains.formatDomain(domain) + ", and would replace " + replaced
+                        + " of " + domains.formatDomain(domains.getDomain(replaced)) + "; correct its "
+                        + (domains.areDatacenters() ? "datacenter" : "zone") + " or its address");
             }
-            if (liveness.isUp(replaced.id())) {
+            if (liveness.isUp(replaced.id()) && replaced.getAddress().equals(address)) {
                 return AdminResult.refuse("it would replace " + replaced + ", which has not been declared down");
             }
         }
-        replacedNodes.forEach(replaced -> editor.putNode(replaced.withState(NodeState.REMOVING)));
+        for (Node replaced : replacedNodes) {
+            if (!liveness.isUp(replaced.id())) {
+                editor.putNode(replaced.withState(NodeState.REMOVING));
+            } else if (replaced.state().isOwner()) {
+                editor.putNode(replaced.withState(NodeState.LEAVING));
+            }
+        }
         editor.addNode(request.hostId(), request.descriptor());
         return AdminResult.accept(address + " is registered");
     }
@@ -139,6 +163,10 @@ record DirectoryRules(Liveness liveness) {
     private AdminResult updateDescriptor(
             StateEditor editor, Node node, NodeDescriptor descriptor, Set<Node> previousOwners, ClusterState gossiped) {
         Address address = descriptor.address();
+        Optional<String> locationChange = descriptor.findLocationChange(node.descriptor());
+        if (locationChange.isPresent()) {
+            return AdminResult.refuse(locationChange.get());
+        }
         if (!node.getAddress().equals(address)) {
             for (Node other : previousOwners) {
                 if (liveness.isUp(other.id())

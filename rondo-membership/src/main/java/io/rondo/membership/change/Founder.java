@@ -6,6 +6,8 @@ import io.rondo.membership.message.ControlMessage.InitReply;
 import io.rondo.membership.message.ControlMessage.InitRequest;
 import io.rondo.membership.message.Envelope;
 import io.rondo.membership.register.Registers;
+import io.rondo.membership.ring.Owner;
+import io.rondo.membership.ring.RangeShortage;
 import io.rondo.membership.ring.RingPlanner;
 import io.rondo.membership.runtime.Context;
 import io.rondo.membership.runtime.Identity;
@@ -27,6 +29,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -156,6 +159,16 @@ public final class Founder {
                 return AdminResult.refuse(
                         "the hosts " + current.request.hosts() + " do not include " + context.descriptor.address());
             }
+            List<String> datacenters = identities.stream()
+                    .map(identity -> identity.descriptor.datacenter())
+                    .distinct()
+                    .sorted()
+                    .toList();
+            if (datacenters.size() > 1 && datacenters.size() != parameters.replicationFactor()) {
+                return AdminResult.refuse("the hosts are in the datacenters " + datacenters
+                        + ", but the replication factor is " + parameters.replicationFactor()
+                        + "; a cluster has one datacenter, or one for each replica");
+            }
             registers.installState(createFirstState(identities, parameters));
         }
         ClusterState state = context.findState();
@@ -172,7 +185,11 @@ public final class Founder {
         }
         return identities.stream().anyMatch(this::isAwaited)
                 ? null
-                : AdminResult.accept("cluster " + clusterIds.iterator().next() + " is initialized");
+                : AdminResult.accept("cluster " + clusterIds.iterator().next() + " is initialized"
+                        + Optional.ofNullable(state)
+                                .flatMap(RangeShortage::describeShortage)
+                                .map(shortage -> ", but " + shortage)
+                                .orElse(""));
     }
 
     private ClusterState createFirstState(List<HostIdentity> identities, ClusterParameters parameters) {
@@ -181,7 +198,9 @@ public final class Founder {
                 nodes.add(new Node(nodes.size() + 1, identity.hostId, identity.descriptor, NodeState.ACTIVE)));
         Ranges ranges = new Ranges(parameters.dataRangeCount());
         List<NodeSet> goals = RingPlanner.computeGoals(
-                nodes, parameters.replicationFactor(), Collections.nCopies(ranges.getCount(), NodeSet.of()));
+                Owner.listOwners(nodes),
+                parameters.replicationFactor(),
+                Collections.nCopies(ranges.getCount(), NodeSet.of()));
         Topology topology = new Topology(
                 1,
                 ranges,

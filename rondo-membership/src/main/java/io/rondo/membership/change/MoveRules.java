@@ -1,6 +1,7 @@
 package io.rondo.membership.change;
 
 import io.rondo.membership.state.ClusterState;
+import io.rondo.membership.state.FailureDomains;
 import io.rondo.membership.state.Liveness;
 import io.rondo.membership.state.Move;
 import io.rondo.membership.state.Node;
@@ -29,6 +30,7 @@ final class MoveRules {
 
     private final StateEditor editor;
     private final ClusterState state;
+    private final FailureDomains domains;
     private final ReplicaProgress progress;
     private final Liveness liveness;
     private final int maxLearnersPerNode;
@@ -38,6 +40,7 @@ final class MoveRules {
     MoveRules(StateEditor editor, ReplicaProgress progress, Liveness liveness, int maxLearnersPerNode) {
         this.editor = editor;
         this.state = editor.getBase();
+        this.domains = FailureDomains.of(state.nodes());
         this.progress = progress;
         this.liveness = liveness;
         this.maxLearnersPerNode = maxLearnersPerNode;
@@ -151,9 +154,10 @@ final class MoveRules {
         ArrayDeque<Integer> unpairedLeaverIds = new ArrayDeque<>();
         List<Move> moves = new ArrayList<>();
         for (int leaverId : Move.subtract(source, goal).toArray()) {
-            String zone = state.getNode(leaverId).getZone();
+            String zone = domains.getDomain(state.getNode(leaverId));
             joinerIds.stream()
-                    .filter(joinerId -> state.getNode(joinerId).getZone().equals(zone))
+                    .filter(joinerId ->
+                            domains.getDomain(state.getNode(joinerId)).equals(zone))
                     .findFirst()
                     .ifPresentOrElse(
                             joinerId -> {

@@ -1,6 +1,7 @@
 package io.rondo.membership.change;
 
 import io.rondo.membership.host.MembershipHost;
+import io.rondo.membership.ring.Owner;
 import io.rondo.membership.ring.RingPlanner;
 import io.rondo.membership.state.ClusterPolicy;
 import io.rondo.membership.state.ClusterState;
@@ -55,8 +56,8 @@ final class StateEditor {
     private boolean isPlanStale;
     private boolean isChanged;
 
-    /** The planned goals by the IDs of their owners. */
-    private final Map<List<Integer>, List<NodeSet>> goalsByOwnerIds = new HashMap<>();
+    /** The planned goals by their owners. */
+    private final Map<List<Owner>, List<NodeSet>> goalsByOwners = new HashMap<>();
 
     StateEditor(ClusterState base, long clusterMicros) {
         this(base, clusterMicros, base.getEpoch() + 1);
@@ -110,8 +111,9 @@ final class StateEditor {
     void putNode(Node node) {
         Node previous = nodes.put(node.id(), node);
         isChanged |= !node.equals(previous);
-        isPlanStale |=
-                previous != null && previous.state().isOwner() != node.state().isOwner();
+        isPlanStale |= previous != null
+                && (previous.state().isOwner() != node.state().isOwner()
+                        || previous.descriptor().weight() != node.descriptor().weight());
     }
 
     void deleteNode(Node node) {
@@ -166,7 +168,7 @@ final class StateEditor {
         requestPlan();
     }
 
-    /** Has {@link #build} plan the ring anew, with every pending node. A change of the owners does so by itself. */
+    /** Has {@link #build} plan the ring anew, with every pending node. A change of the owners or their weights does so by itself. */
     void requestPlan() {
         isPlanStale = true;
         isChanged = true;
@@ -178,13 +180,13 @@ final class StateEditor {
 
     /** Reuses the goals of a draft that has lost to another epoch. Moves would otherwise overtake every attempt that plans slowly. */
     void reuseGoals(StateEditor earlier) {
-        goalsByOwnerIds.putAll(earlier.goalsByOwnerIds);
+        goalsByOwners.putAll(earlier.goalsByOwners);
     }
 
     /** Passes the encoded {@link #build} to {@code callback}, on the membership thread. A new plan is computed off that thread. */
     void buildAndEncode(MembershipHost host, Consumer<byte[]> callback) {
         Supplier<byte[]> encoder = () -> ClusterStateCodec.encode(build());
-        if (isPlanStale && !goalsByOwnerIds.containsKey(listOwnerIds())) {
+        if (isPlanStale && !goalsByOwners.containsKey(Owner.listOwners(getNodes()))) {
             CompletableFuture<byte[]> bytes = CompletableFuture.supplyAsync(encoder, host.planner());
             var _ = bytes.whenComplete((_, _) -> host.executor().execute(() -> callback.accept(bytes.join())));
         } else {
@@ -226,21 +228,13 @@ final class StateEditor {
     private Plan createPlan() {
         nodes.replaceAll(
                 (nodeId, node) -> node.state() == NodeState.PENDING ? node.withState(NodeState.JOINING) : node);
-        List<Node> owners = listOwnerIds().stream().map(nodes::get).toList();
-        List<NodeSet> goals = goalsByOwnerIds.computeIfAbsent(
-                listOwnerIds(),
-                _ -> RingPlanner.computeGoals(
+        List<NodeSet> goals = goalsByOwners.computeIfAbsent(
+                Owner.listOwners(getNodes()),
+                owners -> RingPlanner.computeGoals(
                         owners,
                         base.replicationFactor(),
                         placements.stream().map(this::predictReplicas).toList()));
         return new Plan(goals, Move.countRemaining(placements, goals), clusterMicros);
-    }
-
-    private List<Integer> listOwnerIds() {
-        return nodes.values().stream()
-                .filter(node -> node.state().isOwner())
-                .map(Node::id)
-                .toList();
     }
 
     /** The replicas after the running move, which is cancelled if its joiner is no longer an owner. */

@@ -3,6 +3,7 @@ package io.rondo.membership.clock;
 import io.rondo.membership.message.ControlMessage.Pong;
 import io.rondo.membership.runtime.Context;
 import io.rondo.membership.state.ClusterState;
+import io.rondo.membership.state.FailureDomains;
 import io.rondo.membership.state.Node;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -25,6 +26,7 @@ final class Samples {
 
     private final Context context;
     private final Map<Integer, Sample> samples = new TreeMap<>();
+    private FailureDomains domains = new FailureDomains(false);
     private boolean hasOneZone;
     private int zoneCount;
     private long minPingSentMicros = Long.MIN_VALUE;
@@ -46,7 +48,8 @@ final class Samples {
     }
 
     void onStateChange(ClusterState state) {
-        int count = (int) state.nodes().stream().map(Node::getZone).distinct().count();
+        domains = FailureDomains.of(state.nodes());
+        int count = FailureDomains.countDomains(state.nodes());
         hasOneZone = count == 1;
         zoneCount = hasOneZone ? state.nodes().size() : count;
     }
@@ -76,7 +79,7 @@ final class Samples {
             // The exchange cannot tell the two wall clocks apart. A starting node's are slow, and far from symmetric.
             originMicros = ownOriginMicros;
         }
-        Sample sample = new Sample(peer.getZone(), originMicros, errorMicros, pong, nowMicros);
+        Sample sample = new Sample(domains.getDomain(peer), originMicros, errorMicros, pong, nowMicros);
         samples.put(peer.id(), sample);
         return sample;
     }
@@ -119,7 +122,7 @@ final class Samples {
 
     List<List<Long>> groupByZone(long ownOriginMicros, Predicate<Sample> filter, ToLongFunction<Sample> getOrigin) {
         Map<String, List<Long>> zones = new TreeMap<>();
-        zones.put(context.descriptor.zone(), new ArrayList<>(List.of(ownOriginMicros)));
+        zones.put(domains.getDomain(context.descriptor), new ArrayList<>(List.of(ownOriginMicros)));
         stream()
                 .filter(filter)
                 .forEach(sample -> zones.computeIfAbsent(sample.zone(), _ -> new ArrayList<>())

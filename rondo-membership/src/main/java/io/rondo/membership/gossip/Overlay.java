@@ -1,5 +1,6 @@
 package io.rondo.membership.gossip;
 
+import io.rondo.membership.state.FailureDomains;
 import io.rondo.membership.state.Liveness;
 import io.rondo.membership.state.Node;
 import it.unimi.dsi.fastutil.HashCommon;
@@ -25,7 +26,8 @@ final class Overlay {
 
     static List<Node> selectNeighbors(List<Node> nodes, Node self, Liveness liveness) {
         List<Node> peers = nodes.stream().filter(node -> node.id() != self.id()).toList();
-        Map<String, Integer> zoneCounts = new HashMap<>(Map.of(self.getZone(), 1));
+        FailureDomains domains = FailureDomains.of(nodes);
+        Map<String, Integer> zoneCounts = new HashMap<>(Map.of(domains.getDomain(self), 1));
         Set<Node> neighbors = new LinkedHashSet<>();
         // Nodes that are down fill the remaining slots, which is how a partitioned zone is found again.
         long[] ranks = IntStream.range(0, peers.size())
@@ -34,9 +36,9 @@ final class Overlay {
                 .toArray();
         for (long rank : ranks) {
             Node peer = peers.get((int) rank);
-            int count = zoneCounts.getOrDefault(peer.getZone(), 0);
+            int count = zoneCounts.getOrDefault(domains.getDomain(peer), 0);
             if (count == 0 ? zoneCounts.size() < MAX_ZONES : count < NODES_PER_ZONE) {
-                zoneCounts.put(peer.getZone(), count + 1);
+                zoneCounts.put(domains.getDomain(peer), count + 1);
                 neighbors.add(peer);
             }
         }

@@ -1,13 +1,9 @@
 package io.rondo.membership.ring;
 
-import static java.util.Objects.requireNonNull;
-
 import io.rondo.membership.state.Move;
-import io.rondo.membership.state.Node;
 import io.rondo.protocol.ring.NodeSet;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -28,22 +24,26 @@ record Assignment(List<NodeSet> current, List<NodeSet> goals) {
                 .sum();
     }
 
-    /** The largest relative distance of one of {@code owners} from the mean of its zone. */
-    double computeImbalance(List<Node> owners) {
+    /** The largest relative distance of one of {@code owners} from its share of its zone's replicas. */
+    double computeImbalance(List<Owner> owners) {
         Int2IntOpenHashMap counts = countRanges(goals);
-        Map<String, Double> means = owners.stream()
-                .collect(Collectors.groupingBy(Node::getZone, Collectors.averagingInt(node -> counts.get(node.id()))));
-        return owners.stream()
-                .mapToDouble(node -> Math.abs(counts.get(node.id()) / requireNonNull(means.get(node.getZone())) - 1))
+        return owners.stream().collect(Collectors.groupingBy(Owner::zone)).values().stream()
+                .flatMap(zone -> ZoneQuota.computeShares(
+                        zone,
+                        zone.stream().mapToInt(owner -> counts.get(owner.id())).sum(),
+                        goals.size())
+                        .int2DoubleEntrySet()
+                        .stream())
+                .mapToDouble(share -> Math.abs(counts.get(share.getIntKey()) / share.getDoubleValue() - 1))
                 .max()
                 .orElseThrow();
     }
 
     /** This assignment after {@link LoopBalancer}. No zone of {@code owners} may have two replicas of a range. */
-    Assignment balanceLoops(List<Node> owners) {
-        int zoneCount = (int) owners.stream().map(Node::getZone).distinct().count();
+    Assignment balanceLoops(List<Owner> owners) {
+        int zoneCount = (int) owners.stream().map(Owner::zone).distinct().count();
         List<int[]> ownersByZone = owners.stream()
-                .collect(Collectors.groupingBy(Node::getZone, Collectors.mapping(Node::id, Collectors.toSet())))
+                .collect(Collectors.groupingBy(Owner::zone, Collectors.mapping(Owner::id, Collectors.toSet())))
                 .values()
                 .stream()
                 .map(nodeIds -> balanceZone(nodeIds, zoneCount))

@@ -2,7 +2,6 @@ package io.rondo.membership.ring;
 
 import static java.util.Objects.requireNonNull;
 
-import io.rondo.membership.state.Node;
 import io.rondo.protocol.ring.NodeSet;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.ArrayDeque;
@@ -49,6 +48,15 @@ public final class RingPlanner {
         }
     }
 
+    /** Which ranges the nodes on a path may pass on. */
+    private enum HopLimit {
+        /** Those that the next node holds but was to drop. Such paths keep as many replicas as the quotas allow. */
+        TO_HOLDER,
+        /** Those that they have yet to copy, which adds no copy to the plan. */
+        NOT_YET_COPIED,
+        NONE
+    }
+
     private final List<NodeSet> current;
     private final ZoneRules rules;
     private final List<List<Integer>> assignment = new ArrayList<>();
@@ -59,7 +67,7 @@ public final class RingPlanner {
     /** The nodes that have received a range in this plan and still need more. */
     private final Set<Integer> activeReceivers = new LinkedHashSet<>();
 
-    private RingPlanner(List<Node> owners, int replicationFactor, List<NodeSet> current, double tolerance) {
+    private RingPlanner(List<Owner> owners, int replicationFactor, List<NodeSet> current, double tolerance) {
         this.current = current;
         this.rules = new ZoneRules(owners, replicationFactor);
         Int2IntOpenHashMap counts = Assignment.countRanges(current);
@@ -75,7 +83,7 @@ public final class RingPlanner {
      *
      * @param current indexed by range, with the metadata range last. Its sets are empty in a new cluster.
      */
-    public static List<NodeSet> computeGoals(List<Node> owners, int replicationFactor, List<NodeSet> current) {
+    public static List<NodeSet> computeGoals(List<Owner> owners, int replicationFactor, List<NodeSet> current) {
         List<NodeSet> data = current.subList(0, current.size() - 1);
         Assignment assignment = selectAssignment(owners, replicationFactor, data);
         if (new ZoneRules(owners, replicationFactor).getMaxReplicasPerZone() == 1) {
@@ -87,7 +95,7 @@ public final class RingPlanner {
     }
 
     /** Widens the tolerance only while the plan copies much more than the widest one would. */
-    private static Assignment selectAssignment(List<Node> owners, int replicationFactor, List<NodeSet> current) {
+    private static Assignment selectAssignment(List<Owner> owners, int replicationFactor, List<NodeSet> current) {
         DoubleFunction<Assignment> planner =
                 tolerance -> new RingPlanner(owners, replicationFactor, current, tolerance).assignRanges();
         Assignment best = planner.apply(SAFE_TOLERANCE);
@@ -109,11 +117,12 @@ public final class RingPlanner {
 
     private Assignment assignRanges() {
         keepValidReplicas();
+        relaySurplus(HopLimit.TO_HOLDER);
         fillVacancies();
-        relaySurplus(true);
+        relaySurplus(HopLimit.NOT_YET_COPIED);
         transferSurplus(false);
         transferSurplus(true);
-        relaySurplus(false);
+        relaySurplus(HopLimit.NONE);
         return new Assignment(
                 current, assignment.stream().map(RingPlanner::toNodeSet).toList());
     }
@@ -172,31 +181,29 @@ public final class RingPlanner {
     /**
      * Where the zone rules allow no direct transfer, as from a donor whose ranges all have a replica in the receiver's
      * zone, each node on a path takes one range and gives another.
-     *
-     * @param isFree whether nodes give only ranges that they have yet to copy, which adds no copy to the plan
      */
-    private void relaySurplus(boolean isFree) {
+    private void relaySurplus(HopLimit limit) {
         // One end of a path is outside its tolerance, and the other stays within it.
         relay(
                 nodeId -> getDeficit(nodeId) < -tolerances.get(nodeId),
                 nodeId -> getDeficit(nodeId) > -tolerances.get(nodeId),
-                isFree);
+                limit);
         relay(
                 nodeId -> getDeficit(nodeId) < tolerances.get(nodeId),
                 nodeId -> getDeficit(nodeId) > tolerances.get(nodeId),
-                isFree);
+                limit);
     }
 
     /** A search scans the ring, so each path is repeated on the following ranges while it can be. */
-    private void relay(IntPredicate donorFilter, IntPredicate receiverFilter, boolean isFree) {
-        Hop last = findPath(donorFilter, receiverFilter, isFree);
+    private void relay(IntPredicate donorFilter, IntPredicate receiverFilter, HopLimit limit) {
+        Hop last = findPath(donorFilter, receiverFilter, limit);
         while (last != null) {
             Hop hop = last;
             for (; hop.previous != null; hop = hop.previous) {
                 replaceReplica(assignment.get(hop.range), hop.previous.nodeId, hop.nodeId);
             }
             Hop next = donorFilter.test(hop.nodeId) && receiverFilter.test(last.nodeId) ? shiftPath(last) : null;
-            last = next != null ? next : findPath(donorFilter, receiverFilter, isFree);
+            last = next != null ? next : findPath(donorFilter, receiverFilter, limit);
         }
     }
 
@@ -217,7 +224,7 @@ public final class RingPlanner {
     }
 
     /** A path with the fewest extra copies, over distinct ranges, from a donor to a receiver. */
-    private @Nullable Hop findPath(IntPredicate donorFilter, IntPredicate receiverFilter, boolean isFree) {
+    private @Nullable Hop findPath(IntPredicate donorFilter, IntPredicate receiverFilter, HopLimit limit) {
         // Each node tries first the ranges that it has yet to copy, and those that it holds only when no such hop is
         // left.
         ArrayDeque<Hop> queue = new ArrayDeque<>();
@@ -236,21 +243,23 @@ public final class RingPlanner {
         while (!(queue.isEmpty() && copyQueue.isEmpty()) && !unvisited.isEmpty()) {
             boolean isHeld = queue.isEmpty();
             Hop hop = (isHeld ? copyQueue : queue).remove();
-            if (!isHeld && !isFree) {
+            if (!isHeld && limit != HopLimit.NOT_YET_COPIED) {
                 copyQueue.add(hop);
             }
-            Set<List<Integer>> triedSets = new HashSet<>();
+            Set<List<Object>> triedSets = new HashSet<>();
             for (int range = 0; range < assignment.size(); range++) {
                 List<Integer> replicas = assignment.get(range);
+                NodeSet holders = limit == HopLimit.TO_HOLDER ? current.get(range) : NodeSet.of();
                 if (!replicas.contains(hop.nodeId)
                         || current.get(range).contains(hop.nodeId) != isHeld
                         || hop.usesRange(range)
-                        || !triedSets.add(replicas)) {
+                        || !triedSets.add(List.of(replicas, holders))) {
                     continue;
                 }
                 List<Integer> others = copyWithout(replicas, hop.nodeId);
                 for (int nodeId : unvisited.stream()
-                        .filter(next -> rules.canAdd(others, next))
+                        .filter(next ->
+                                (limit != HopLimit.TO_HOLDER || holders.contains(next)) && rules.canAdd(others, next))
                         .toList()) {
                     unvisited.remove(nodeId);
                     queue.add(new Hop(hop, nodeId, range));
@@ -322,34 +331,34 @@ public final class RingPlanner {
     }
 
     /** Prefers the smaller number of replicas if only that survives the loss of any zone. */
-    private static NodeSet selectMetadataReplicas(List<Node> owners, int replicationFactor, NodeSet current) {
-        List<Node> large = selectFromZones(owners, Math.max(replicationFactor, METADATA_REPLICA_COUNT), current);
-        List<Node> small = selectFromZones(owners, Math.max(replicationFactor, SMALL_METADATA_REPLICA_COUNT), current);
+    private static NodeSet selectMetadataReplicas(List<Owner> owners, int replicationFactor, NodeSet current) {
+        List<Owner> large = selectFromZones(owners, Math.max(replicationFactor, METADATA_REPLICA_COUNT), current);
+        List<Owner> small = selectFromZones(owners, Math.max(replicationFactor, SMALL_METADATA_REPLICA_COUNT), current);
         boolean isSmall =
                 owners.size() < METADATA_REPLICA_COUNT || (survivesZoneLoss(small) && !survivesZoneLoss(large));
-        return toNodeSet((isSmall ? small : large).stream().map(Node::id).toList());
+        return toNodeSet((isSmall ? small : large).stream().map(Owner::id).toList());
     }
 
-    private static boolean survivesZoneLoss(List<Node> replicas) {
-        List<String> zones = replicas.stream().map(Node::getZone).toList();
+    private static boolean survivesZoneLoss(List<Owner> replicas) {
+        List<String> zones = replicas.stream().map(Owner::zone).toList();
         return zones.stream().allMatch(zone -> 2 * Collections.frequency(zones, zone) < zones.size());
     }
 
     /** Takes up to {@code maxCount} nodes from the zones in turn, current replicas first. */
-    private static List<Node> selectFromZones(List<Node> owners, int maxCount, NodeSet current) {
+    private static List<Owner> selectFromZones(List<Owner> owners, int maxCount, NodeSet current) {
         int replicaCount = Math.min(owners.size(), maxCount);
         Map<String, Integer> zoneCounts = new HashMap<>();
-        Comparator<Node> order = Comparator.<Node>comparingInt(node -> zoneCounts.getOrDefault(node.getZone(), 0))
+        Comparator<Owner> order = Comparator.<Owner>comparingInt(node -> zoneCounts.getOrDefault(node.zone(), 0))
                 .thenComparing(node -> !current.contains(node.id()))
-                .thenComparingInt(Node::id);
-        List<Node> replicas = new ArrayList<>();
+                .thenComparingInt(Owner::id);
+        List<Owner> replicas = new ArrayList<>();
         while (replicas.size() < replicaCount) {
-            Node next = owners.stream()
+            Owner next = owners.stream()
                     .filter(node -> !replicas.contains(node))
                     .min(order)
                     .orElseThrow();
             replicas.add(next);
-            zoneCounts.merge(next.getZone(), 1, Integer::sum);
+            zoneCounts.merge(next.zone(), 1, Integer::sum);
         }
         return replicas;
     }

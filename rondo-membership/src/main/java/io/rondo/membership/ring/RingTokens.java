@@ -2,6 +2,7 @@ package io.rondo.membership.ring;
 
 import io.rondo.membership.state.Address;
 import io.rondo.membership.state.ClusterState;
+import io.rondo.membership.state.FailureDomains;
 import io.rondo.membership.state.Node;
 import io.rondo.membership.state.NodeState;
 import io.rondo.protocol.ring.NodeSet;
@@ -42,7 +43,8 @@ public final class RingTokens {
         Predicate<Node> isListed = node ->
                 !node.getAddress().isVacated() && Objects.equals(newestNodeIds.get(node.getAddress()), node.id());
         BitSet holderIds = new BitSet();
-        long zoneCount = state.nodes().stream().map(Node::getZone).distinct().count();
+        FailureDomains domains = FailureDomains.of(state.nodes());
+        int zoneCount = FailureDomains.countDomains(state.nodes());
         Map<Integer, List<Long>> tokens = new TreeMap<>();
         for (int range = 0; range < ranges.dataRangeCount(); range++) {
             state.getReplicas(range).stream().forEach(holderIds::set);
@@ -54,10 +56,10 @@ public final class RingTokens {
                 continue;
             }
             boolean areZonesIndependent =
-                    isOnePerZone(state, replicas, zoneCount) && isOnePerZone(state, next, zoneCount);
+                    isOnePerZone(state, replicas, domains, zoneCount) && isOnePerZone(state, next, domains, zoneCount);
             List<Node> nodes = replicas.stream()
                     .mapToObj(state::getNode)
-                    .sorted(Comparator.comparing(Node::getZone))
+                    .sorted(Comparator.comparing(domains::getDomain))
                     .toList();
             for (int index = 0; index < nodes.size(); index++) {
                 Node node = nodes.get(index);
@@ -100,11 +102,11 @@ public final class RingTokens {
         return (range + 1) % Math.max(1, dataRangeCount / MIN_RUN_COUNT) == 0;
     }
 
-    private static boolean isOnePerZone(ClusterState state, NodeSet replicas, long zoneCount) {
+    private static boolean isOnePerZone(ClusterState state, NodeSet replicas, FailureDomains domains, int zoneCount) {
         return replicas.size() == zoneCount
                 && replicas.size() == state.replicationFactor()
                 && replicas.stream()
-                                .mapToObj(nodeId -> state.getNode(nodeId).getZone())
+                                .mapToObj(nodeId -> domains.getDomain(state.getNode(nodeId)))
                                 .distinct()
                                 .count()
                         == zoneCount;

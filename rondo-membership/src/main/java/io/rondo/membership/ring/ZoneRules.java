@@ -2,7 +2,6 @@ package io.rondo.membership.ring;
 
 import static java.util.Objects.requireNonNull;
 
-import io.rondo.membership.state.Node;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -18,18 +17,18 @@ import java.util.stream.IntStream;
 /** How the replicas of a range spread over zones, and how many ranges each node gets as a result. */
 final class ZoneRules {
     private final Map<Integer, String> zonesByNode = new HashMap<>();
-    private final Map<String, List<Integer>> nodesByZone = new TreeMap<>();
+    private final Map<String, List<Owner>> nodesByZone = new TreeMap<>();
     private final int replicaCount;
     private final int minZoneCount;
     private final int maxPerZone;
+    private final double maxWeight;
 
-    ZoneRules(List<Node> owners, int replicationFactor) {
-        for (Node node : owners) {
-            zonesByNode.put(node.id(), node.getZone());
-            nodesByZone
-                    .computeIfAbsent(node.getZone(), zone -> new ArrayList<>())
-                    .add(node.id());
+    ZoneRules(List<Owner> owners, int replicationFactor) {
+        for (Owner owner : owners) {
+            zonesByNode.put(owner.id(), owner.zone());
+            nodesByZone.computeIfAbsent(owner.zone(), zone -> new ArrayList<>()).add(owner);
         }
+        maxWeight = owners.stream().mapToDouble(Owner::weight).max().orElseThrow();
         replicaCount = Math.min(replicationFactor, owners.size());
         minZoneCount = Math.min(replicaCount, nodesByZone.size());
         maxPerZone = IntStream.rangeClosed(1, replicaCount)
@@ -66,60 +65,33 @@ final class ZoneRules {
                 && new HashSet<>(zones).size() + replicaCount - zones.size() >= minZoneCount;
     }
 
-    /** The number of ranges for each node, as equal as the zones allow. */
+    /** The number of ranges for each node, as proportional to its weight as the zones allow. */
     Map<Integer, Integer> computeQuotas(int rangeCount, Int2IntOpenHashMap currentCounts) {
         Comparator<Integer> byCurrentCount = Comparator.<Integer>comparingInt(
                         nodeId -> -currentCounts.get(nodeId.intValue()))
                 .thenComparing(Comparator.naturalOrder());
         List<ZoneQuota> zones = nodesByZone.values().stream()
                 .map(nodes -> new ZoneQuota(
-                        nodes.stream().sorted(byCurrentCount).toList(),
+                        nodes.stream()
+                                .sorted(Comparator.comparing(Owner::id, byCurrentCount))
+                                .toList(),
                         nodesByZone.size() <= replicaCount ? rangeCount : 0))
                 .toList();
-        PriorityQueue<ZoneQuota> queue = new PriorityQueue<>(Comparator.comparingInt(ZoneQuota::getLowestQuota)
-                .thenComparing(ZoneQuota::getNextNodeId, byCurrentCount));
+        PriorityQueue<ZoneQuota> queue =
+                new PriorityQueue<>(Comparator.<ZoneQuota>comparingInt(zone -> zone.computeLowestQuota(maxWeight))
+                        .thenComparing(ZoneQuota::getNextNodeId, byCurrentCount));
         queue.addAll(zones);
         int unassignedCount = rangeCount * replicaCount
-                - zones.stream().mapToInt(zone -> zone.total).sum();
+                - zones.stream().mapToInt(ZoneQuota::getReplicaCount).sum();
         while (unassignedCount > 0) {
             ZoneQuota zone = queue.remove();
-            if (zone.total < rangeCount * Math.min(maxPerZone, zone.nodeIds.size())) {
-                zone.total++;
+            if (zone.tryAddReplica(rangeCount, maxPerZone)) {
                 unassignedCount--;
                 queue.add(zone);
             }
         }
         Map<Integer, Integer> quotas = new TreeMap<>();
-        zones.forEach(zone -> zone.distribute(currentCounts, quotas));
+        zones.forEach(zone -> zone.distribute(rangeCount, currentCounts, quotas));
         return quotas;
-    }
-
-    /** The replicas of one zone, which are dealt to its nodes in turn. */
-    private static final class ZoneQuota {
-        final List<Integer> nodeIds;
-        int total;
-
-        ZoneQuota(List<Integer> nodeIds, int total) {
-            this.nodeIds = nodeIds;
-            this.total = total;
-        }
-
-        int getLowestQuota() {
-            return total / nodeIds.size();
-        }
-
-        /** The remainder goes first to nodes that have it already, then to nodes that receive ranges in any case. */
-        void distribute(Int2IntOpenHashMap currentCounts, Map<Integer, Integer> quotas) {
-            List<Integer> order = nodeIds.stream()
-                    .sorted(Comparator.comparing(nodeId -> currentCounts.get(nodeId.intValue()) == getLowestQuota()))
-                    .toList();
-            for (int index = 0; index < order.size(); index++) {
-                quotas.put(order.get(index), getLowestQuota() + (index < total % order.size() ? 1 : 0));
-            }
-        }
-
-        int getNextNodeId() {
-            return nodeIds.get(total % nodeIds.size());
-        }
     }
 }

@@ -189,9 +189,10 @@ public record ClusterState(
      * the nodes of its zone that are being removed.
      */
     public IntStream findMissingRanges(Node node) {
+        FailureDomains domains = FailureDomains.of(nodes);
         IntPredicate isPredecessor = nodeId -> node.state() == NodeState.PENDING
                 && getNode(nodeId).state() == NodeState.REMOVING
-                && getNode(nodeId).getZone().equals(node.getZone());
+                && domains.getDomain(getNode(nodeId)).equals(domains.getDomain(node));
         return IntStream.range(0, topology.ranges().getCount())
                 .filter(range -> !topology.getPlacement(range).source().contains(node.id()))
                 .filter(range -> plan.goals().get(range).contains(node.id())

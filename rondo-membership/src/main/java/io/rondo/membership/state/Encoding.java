@@ -96,6 +96,7 @@ public final class Encoding {
         if (descriptor.release() >= FeatureLevel.RELEASE_0_7) {
             Wire.writeNullable(buffer, descriptor.clientHost(), Encoding::writeString);
             writeString(buffer, descriptor.datacenter());
+            buffer.writeDouble(descriptor.weight());
         }
     }
 
@@ -109,6 +110,7 @@ public final class Encoding {
                         base.zone(),
                         base.release(),
                         Wire.readNullable(buffer, Encoding::readString),
-                        readString(buffer));
+                        readString(buffer),
+                        buffer.readDouble());
     }
 }

@@ -95,6 +95,16 @@ public final class FakeCluster {
         return node;
     }
 
+    public static NodeDescriptor describeNode(Address address, String datacenter, String zone, double weight) {
+        return new NodeDescriptor(address, 9042, 9180, zone, NodeDescriptor.CURRENT_RELEASE, null, datacenter, weight);
+    }
+
+    public FakeNode addStoppedNode(String datacenter, String zone, double weight) {
+        FakeNode node = addStoppedNode(zone);
+        node.descriptor = describeNode(node.getAddress(), datacenter, zone, weight);
+        return node;
+    }
+
     public void moveNode(FakeNode node, Address address) {
         nodesByAddress.remove(node.getAddress(), node);
         node.descriptor = new NodeDescriptor(address, 9042, 9180, node.descriptor.zone());

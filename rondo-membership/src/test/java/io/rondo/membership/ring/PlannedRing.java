@@ -1,5 +1,7 @@
 package io.rondo.membership.ring;
 
+import static io.rondo.membership.fake.FakeCluster.describeNode;
+
 import io.rondo.membership.state.Address;
 import io.rondo.membership.state.ClusterState;
 import io.rondo.membership.state.Node;
@@ -14,6 +16,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.function.Function;
+import java.util.function.IntToDoubleFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -39,13 +43,27 @@ record PlannedRing(List<Node> nodes, int replicationFactor, List<NodeSet> goals)
         return replan(Stream.concat(nodes.stream(), added).toList());
     }
 
+    /** Replans with the descriptors that {@code change} gives the nodes. */
+    PlannedRing withDescriptors(Function<Node, NodeDescriptor> change) {
+        return replan(nodes.stream()
+                .map(node -> node.withDescriptor(change.apply(node)))
+                .toList());
+    }
+
+    PlannedRing withWeights(IntToDoubleFunction getWeight) {
+        return withDescriptors(
+                node -> describeNode(node.getAddress(), "dc1", node.getZone(), getWeight.applyAsDouble(node.id())));
+    }
+
     PlannedRing removeNode(int nodeId) {
         return replan(nodes.stream().filter(node -> node.id() != nodeId).toList());
     }
 
     PlannedRing replan(List<Node> newNodes) {
         return new PlannedRing(
-                newNodes, replicationFactor, RingPlanner.computeGoals(newNodes, replicationFactor, goals));
+                newNodes,
+                replicationFactor,
+                RingPlanner.computeGoals(Owner.listOwners(newNodes), replicationFactor, goals));
     }
 
     List<NodeSet> getDataGoals() {

@@ -2,6 +2,7 @@ package io.rondo.membership.ring;
 
 import static io.rondo.membership.ring.PlannedRing.RANGE_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.rondo.membership.state.ClusterState;
 import io.rondo.membership.state.ClusterStateCodec;
@@ -10,6 +11,7 @@ import io.rondo.membership.state.Node;
 import io.rondo.protocol.api.Register;
 import io.rondo.protocol.ring.NodeSet;
 import io.rondo.protocol.ring.Ranges;
+import it.unimi.dsi.fastutil.ints.Int2DoubleMap;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -58,7 +60,7 @@ class RingPlannerTest {
                     .as("copies from %s to %s", ring.countRanges(), next.countRanges())
                     .isLessThanOrEqualTo(
                             hasIndependentZones(next)
-                                    ? countGains(ring, next)
+                                    ? MinimumCopies.computeExact(ring, next)
                                     : maxCopyRatio * MinimumCopies.compute(ring, next.nodes(), 0.1));
             ring = next;
         }
@@ -87,6 +89,28 @@ class RingPlannerTest {
         everyChangeIsBalancedAndMovesLittle(seed);
     }
 
+    /** A zone had two replicas of some ranges, and the plan kept those that their nodes then had to give away. */
+    @Test
+    void ringThatGetsItsThirdZoneCopiesOnlyWhatNodesGain() {
+        everyChangeIsBalancedAndMovesLittle(-138);
+    }
+
+    @Property(tries = 20)
+    void rangesAreProportionalToWeights(@ForAll long seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        int zoneCount = List.of(1, 2, 3, 3, 3, 4).get(random.nextInt(6));
+        PlannedRing ring = PlannedRing.create(random.nextInt(3, 25), zoneCount, 3);
+        double[] weights =
+                random.ints(26, 1, 9).mapToDouble(halves -> halves / 2.0).toArray();
+
+        PlannedRing weighted = ring.withWeights(nodeId -> weights[nodeId]);
+
+        assertValid(weighted);
+        if (hasIndependentZones(weighted)) {
+            assertThat(countCopies(ring, weighted)).isEqualTo(countGains(ring, weighted));
+        }
+    }
+
     /** Each of these rings was once planned with 1.2 to 1.8 times the minimum. */
     @ParameterizedTest
     @CsvSource({"1", "76", "121", "230", "404", "487"})
@@ -112,6 +136,14 @@ class RingPlannerTest {
                     .as("%s loops", loopCount)
                     .isLessThanOrEqualTo((long) Math.ceil(1.1 * 3 * RANGE_COUNT / lastNodeCount / loopCount) + 1);
         }
+    }
+
+    @Test
+    void weightBeyondEveryRangeIsSharedByTheOtherNodes() {
+        PlannedRing ring = PlannedRing.create(5, 1, 3).withWeights(nodeId -> nodeId == 1 ? 100 : nodeId == 2 ? 2 : 1);
+
+        assertThat(ring.countRanges().get(1)).isCloseTo(RANGE_COUNT, withinPercentage(10));
+        assertThat(ring.countRanges().get(2)).isCloseTo(2 * 2 * RANGE_COUNT / 5, withinPercentage(10));
     }
 
     @Test
@@ -147,11 +179,16 @@ class RingPlannerTest {
         assertThat(countZones(state, metadataReplicas)).isEqualTo(Math.min(metadataReplicas.size(), zones.size()));
         Map<Integer, Long> counts = ring.countRanges();
         for (List<Node> zone : zones.values()) {
-            double mean = zone.stream()
-                    .mapToLong(node -> counts.get(node.id()))
-                    .average()
-                    .orElseThrow();
-            assertThat(zone).as("%s", counts).allMatch(node -> Math.abs(counts.get(node.id()) - mean) <= 0.1 * mean);
+            Int2DoubleMap shares = ZoneQuota.computeShares(
+                    Owner.listOwners(zone),
+                    zone.stream()
+                            .mapToInt(node -> counts.get(node.id()).intValue())
+                            .sum(),
+                    RANGE_COUNT);
+            assertThat(zone)
+                    .as("%s", counts)
+                    .allMatch(node ->
+                            Math.abs(counts.get(node.id()) - shares.get(node.id())) <= 0.1 * shares.get(node.id()));
         }
         if (hasIndependentZones(ring)) {
             assertThat(ring.replan(ring.nodes()).goals().equals(ring.goals()))

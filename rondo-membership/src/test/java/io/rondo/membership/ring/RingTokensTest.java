@@ -1,5 +1,6 @@
 package io.rondo.membership.ring;
 
+import static io.rondo.membership.fake.FakeCluster.describeNode;
 import static io.rondo.membership.ring.PlannedRing.RANGE_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,6 +9,7 @@ import com.datastax.oss.driver.internal.core.context.InternalDriverContext;
 import com.datastax.oss.driver.internal.core.metadata.token.DefaultReplicationStrategyFactory;
 import com.datastax.oss.driver.internal.core.metadata.token.Murmur3Token;
 import io.rondo.membership.state.ClusterState;
+import io.rondo.membership.state.FailureDomains;
 import io.rondo.membership.state.Move;
 import io.rondo.membership.state.Node;
 import io.rondo.membership.state.NodeState;
@@ -44,6 +46,16 @@ class RingTokensTest {
                         List.of(1, 2, 3, 3, 3, 5).get(random.nextInt(6)))
                 .addNodes(random.nextInt(1, 8), zoneCount)
                 .removeNode(1);
+
+        assertThat(countMisroutedRanges(ring, RingTokens.compute(ring.toState())))
+                .isZero();
+    }
+
+    @Test
+    void driverComputesTheReplicaOfEachDatacenter() {
+        PlannedRing ring = PlannedRing.create(14, 3, 3)
+                .withDescriptors(node ->
+                        describeNode(node.getAddress(), "dc" + node.id() % 3, "rack" + node.id() % 2, node.id()));
 
         assertThat(countMisroutedRanges(ring, RingTokens.compute(ring.toState())))
                 .isZero();
@@ -145,7 +157,7 @@ class RingTokensTest {
                     com.datastax.oss.driver.api.core.metadata.Node.class,
                     Map.of(
                             "getDatacenter",
-                            "dc1",
+                            state.getNode(nodeId).descriptor().datacenter(),
                             "getRack",
                             state.getNode(nodeId).getZone(),
                             "hashCode",
@@ -154,13 +166,13 @@ class RingTokensTest {
                     .as("tokens are unique")
                     .isTrue());
         });
+        List<String> datacenters = FailureDomains.listDatacenters(ring.nodes());
+        Map<String, String> options =
+                new HashMap<>(Map.of("class", "org.apache.cassandra.locator.NetworkTopologyStrategy"));
+        datacenters.forEach(name -> options.put(name, Integer.toString(ring.replicationFactor() / datacenters.size())));
         var replicasByToken = new DefaultReplicationStrategyFactory(
                         createFake(InternalDriverContext.class, Map.of("getSessionName", "test")))
-                .newInstance(Map.of(
-                        "class",
-                        "org.apache.cassandra.locator.NetworkTopologyStrategy",
-                        "dc1",
-                        Integer.toString(ring.replicationFactor())))
+                .newInstance(options)
                 .computeReplicasByToken(owners, List.copyOf(owners.keySet()));
         return IntStream.range(0, RANGE_COUNT)
                 .filter(range -> LongStream.of(

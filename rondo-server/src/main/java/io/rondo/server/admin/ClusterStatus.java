@@ -4,8 +4,10 @@ import com.fasterxml.jackson.annotation.JsonIgnore;
 import io.rondo.membership.ClusterReport;
 import io.rondo.membership.state.Address;
 import io.rondo.membership.state.Node;
+import io.rondo.membership.state.NodeDescriptor;
 import io.rondo.membership.state.NodeState;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 
 /**
@@ -34,11 +36,19 @@ public record ClusterStatus(
             int id,
             String address,
             int adminPort,
+            String datacenter,
             String zone,
+            double weight,
             NodeState state,
             boolean isUp,
             int rangeCount,
             int goalRangeCount) {
+        /** A node of a release before 0.7.0 reports no datacenter and no weight. */
+        public Member {
+            datacenter = Objects.requireNonNullElse(datacenter, NodeDescriptor.DEFAULT_DATACENTER);
+            weight = weight == 0 ? NodeDescriptor.DEFAULT_WEIGHT : weight;
+        }
+
         @JsonIgnore
         public Address getAdminAddress() {
             return new Address(address, adminPort);
@@ -66,7 +76,9 @@ public record ClusterStatus(
                 node.id(),
                 node.getAddress().host(),
                 node.descriptor().adminPort(),
+                node.descriptor().datacenter(),
                 node.getZone(),
+                node.descriptor().weight(),
                 node.state(),
                 report.health().isUp(),
                 report.rangeCount(),

@@ -1,5 +1,6 @@
 package io.rondo.server.config;
 
+import io.rondo.cql.ddl.Replication;
 import io.rondo.membership.MembershipConfig;
 import io.rondo.membership.state.Address;
 import io.rondo.membership.state.NodeDescriptor;
@@ -51,6 +52,9 @@ public record NodeConfig(
                         "address", broadcastAddress.isPresent() ? Addresses::resolve : NodeConfig::parseAddress)
                 .orElse(InetAddress.getLoopbackAddress());
         Optional<String> zone = values.findText("zone");
+        String datacenter =
+                values.find("datacenter", NodeConfig::parseDatacenter).orElse(NodeDescriptor.DEFAULT_DATACENTER);
+        double weight = values.find("weight", NodeConfig::parseWeight).orElse(NodeDescriptor.DEFAULT_WEIGHT);
         Optional<Path> dataDirectory = values.findPath("data_directory");
         int peerPort = findPort(values, "peer_port", Addresses.PEER_PORT);
         int clientPort = findPort(values, "client_port", Addresses.CLIENT_PORT);
@@ -88,7 +92,8 @@ public record NodeConfig(
                 getRequired(zone, "zone"),
                 NodeDescriptor.CURRENT_RELEASE,
                 clientAddress.map(InetAddress::getHostAddress).orElse(null),
-                NodeDescriptor.DEFAULT_DATACENTER);
+                datacenter,
+                weight);
         return new NodeConfig(
                 new MembershipConfig(descriptor, seedResolver.getAddresses(), replacedNodeId, maxLearners),
                 address,
@@ -155,6 +160,20 @@ public record NodeConfig(
                 !address.isAnyLocalAddress(),
                 "expected an address at which others reach this node; address may be a wildcard only with broadcast_address");
         return address;
+    }
+
+    /** The name becomes a key of each keyspace's replication options. */
+    private static String parseDatacenter(String text) {
+        ConfigValues.checkValue(
+                !text.isBlank() && !Replication.RESERVED_KEYS.contains(text),
+                "expected a name other than " + Replication.RESERVED_KEYS);
+        return text;
+    }
+
+    private static double parseWeight(String text) {
+        double weight = text.matches("\\d{1,4}(\\.\\d{1,2})?") ? Double.parseDouble(text) : 0;
+        ConfigValues.checkValue(weight > 0, "expected a number from 0.01 to 9999.99 with at most two decimals");
+        return weight;
     }
 
     private static List<Address> parseSeeds(String text, int defaultPort) {

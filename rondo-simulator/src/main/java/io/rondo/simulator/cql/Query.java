@@ -38,7 +38,7 @@ enum Query {
         for (String definition : List.of(
                 "CREATE TABLE deposits (player int, id int, copies list<int>, PRIMARY KEY (player, id))",
                 "CREATE TABLE leases (player int, id int, is_permanent int, PRIMARY KEY (player, id))")) {
-            schema = new SchemaEditor(schema, "game", new Replication("", 1))
+            schema = new SchemaEditor(schema, "game", new Replication(List.of(""), 1))
                     .apply((SchemaStatement) StatementParser.parse(definition).statement());
         }
         return schema;

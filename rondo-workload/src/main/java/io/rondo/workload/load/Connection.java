@@ -3,6 +3,7 @@ package io.rondo.workload.load;
 import static java.util.Objects.requireNonNull;
 
 import com.datastax.oss.driver.api.core.CqlSession;
+import com.datastax.oss.driver.api.core.CqlSessionBuilder;
 import com.datastax.oss.driver.api.core.config.DefaultDriverOption;
 import com.datastax.oss.driver.api.core.config.DriverConfigLoader;
 import com.datastax.oss.driver.api.core.cql.PreparedStatement;
@@ -18,6 +19,7 @@ import io.rondo.workload.load.ConnectionOptions.ClientMode;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
@@ -50,6 +52,7 @@ public final class Connection implements AutoCloseable {
                 // Rondo ignores the level and speaks only v4; Cassandra needs the first to pass the checks.
                 .withString(DefaultDriverOption.REQUEST_CONSISTENCY, "QUORUM")
                 .withString(DefaultDriverOption.PROTOCOL_VERSION, "V4")
+                .withString(DefaultDriverOption.LOAD_BALANCING_POLICY_CLASS, "DcInferringLoadBalancingPolicy")
                 .withDuration(DefaultDriverOption.REQUEST_TIMEOUT, options.requestTimeout())
                 .withInt(DefaultDriverOption.NETTY_IO_SIZE, 1)
                 .withInt(DefaultDriverOption.NETTY_IO_SHUTDOWN_QUIET_PERIOD, 0)
@@ -58,10 +61,9 @@ public final class Connection implements AutoCloseable {
                 .withInt(DefaultDriverOption.SESSION_LEAK_THRESHOLD, 0)
                 .withBoolean(DefaultDriverOption.REQUEST_LOG_WARNINGS, false)
                 .build();
-        return options.sessionConfigurer()
-                .apply(CqlSession.builder())
-                .addContactPoints(options.contactPoints())
-                .withLocalDatacenter(options.datacenter())
+        CqlSessionBuilder builder = options.sessionConfigurer().apply(CqlSession.builder());
+        Optional.ofNullable(options.datacenter()).ifPresent(builder::withLocalDatacenter);
+        return builder.addContactPoints(options.contactPoints())
                 .withConfigLoader(config)
                 .withNodeDistanceEvaluator((node, _) -> options.coordinators().isEmpty()
                                 || options.coordinators().contains(getAddress(node))

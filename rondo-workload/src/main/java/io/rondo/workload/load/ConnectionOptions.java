@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How the generator reaches the cluster.
@@ -21,7 +22,7 @@ import java.util.function.UnaryOperator;
  */
 public record ConnectionOptions(
         List<InetSocketAddress> contactPoints,
-        String datacenter,
+        @Nullable String datacenter,
         Set<InetAddress> coordinators,
         boolean nonReplicaRouting,
         ClientMode clientMode,
@@ -62,7 +63,7 @@ public record ConnectionOptions(
                 hosts.stream()
                         .map(host -> new InetSocketAddress(host, DEFAULT_PORT))
                         .toList(),
-                "dc1",
+                null,
                 Set.of(),
                 false,
                 ClientMode.DRIVER,
