@@ -18,7 +18,7 @@ public final class NodeActivity {
     /** The reads of a table, or its writes and transactions. */
     public record TableAccess(TableName table, boolean isRead) {}
 
-    /** @param refusedRequestCount matching requests that cannot be killed, because they are no SELECTs */
+    /** A matching request is refused if it is not a SELECT. */
     public record KillResult(int killedRequestCount, int refusedRequestCount, int closedConnectionCount) {}
 
     final Clock clock;

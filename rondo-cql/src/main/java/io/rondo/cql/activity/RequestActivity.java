@@ -91,7 +91,7 @@ public abstract class RequestActivity {
     }
 
     final StatementLabel getLabel() {
-        return Objects.requireNonNullElse(label, StatementLabel.UNPLANNED);
+        return Objects.requireNonNullElse(label, StatementLabel.Single.UNPLANNED);
     }
 
     final List<byte[]> getRowKeys() {

@@ -5,8 +5,6 @@ import java.util.stream.Collectors;
 
 /** Identifies a statement apart from its values. */
 public sealed interface StatementLabel {
-    /** For a request without a plan: a login, a {@code PREPARE}, or a statement that is invalid or not planned yet. */
-    StatementLabel UNPLANNED = new Single("(login, PREPARE or invalid statement)", List.of(), false);
 
     String getText();
 
@@ -20,6 +18,9 @@ public sealed interface StatementLabel {
 
     /** One statement. */
     record Single(String getText, List<TableName> getTables, boolean isSelect) implements StatementLabel {
+        /** For a request without a plan: a login, a {@code PREPARE}, or a statement that is invalid or not planned yet. */
+        public static final Single UNPLANNED = new Single("(login, PREPARE or invalid statement)", List.of(), false);
+
         /** Each request hashes its label, and a string caches its hash. */
         @Override
         public int hashCode() {

@@ -39,7 +39,7 @@ public record TopReport(
         }
     }
 
-    /** @param id the argument of {@code admin kill --request} */
+    /** A request, whose {@code id} is the argument of {@code admin kill --request}. */
     public record RunningRequest(
             String id, long runningMicros, String client, String role, String table, String statement) {}
 

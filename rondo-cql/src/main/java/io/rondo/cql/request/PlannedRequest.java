@@ -22,6 +22,6 @@ sealed interface PlannedRequest permits PlannedStatement, PlannedBatch, PlannedL
     boolean isWrite();
 
     default StatementLabel getLabel() {
-        return StatementLabel.UNPLANNED;
+        return StatementLabel.Single.UNPLANNED;
     }
 }

@@ -133,7 +133,9 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
         InetSocketAddress clientAddress =
                 channel.remoteAddress() instanceof InetSocketAddress remote ? remote : new InetSocketAddress(0);
         session = processor.openSession(
-                this, processor.getActivity().addClient(loop, loop::isCurrent, clientAddress, channel::close));
+                this, processor.getActivity().addClient(loop, loop::isCurrent, clientAddress, () -> {
+                    var _ = channel.close();
+                }));
         requestTimeoutMicros = TimeUnit.MICROSECONDS.convert(limits.requestTimeout());
         this.limits = limits;
         this.admission = admission;
