@@ -174,7 +174,11 @@ abstract sealed class Read implements Cancellation, Waiter permits LocalRead, Re
             retry.schedule(reader.roundTrips.getTimeoutMicros(shards));
             if (!hasQuorum()) {
                 retry.resend(shards.getNodeIds(askedMask & ~repliedMask), createRequest());
-                hedgeRequest();
+                // In a saturated cluster the next replica has a queue too, which the request would lengthen.
+                if (reader.scheduler.getNowMicros() - arrivalMicros
+                        >= reader.failureDetector.getExplainedSilenceMicros()) {
+                    hedgeRequest();
+                }
             }
         }
     }

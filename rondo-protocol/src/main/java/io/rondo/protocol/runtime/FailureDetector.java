@@ -35,6 +35,14 @@ public final class FailureDetector {
         return isSilent(nodeId, 0);
     }
 
+    /**
+     * The silence that the recent {@link QueueDelay} explains. It is near 0 unless this engine or several peers are saturated, and
+     * leaves a request the time to continue without the silent node.
+     */
+    public long getExplainedSilenceMicros() {
+        return Math.min(maxTimeoutMicros, SILENCE_IN_QUEUE_DELAYS * peers.getQueueDelayMicros());
+    }
+
     /** The voters that are not suspected. */
     public int getLiveMask(Shards shards) {
         return getResponsiveMask(shards, 0);

@@ -78,13 +78,19 @@ final class Scenario {
     }
 
     Scenario(int nodeCount, NodeSet replicasOfA, NodeSet replicasOfB, Settings settings) {
-        Ranges ranges = new Ranges(2);
-        Parameters parameters = createParameters(nodeCount, replicasOfA.size(), ranges, settings);
+        this(nodeCount, List.of(replicasOfA, replicasOfB), settings);
+    }
+
+    /** The metadata range has the replicas of range 0. */
+    Scenario(int nodeCount, List<NodeSet> replicasByRange, Settings settings) {
+        Ranges ranges = new Ranges(replicasByRange.size());
+        Parameters parameters =
+                createParameters(nodeCount, replicasByRange.getFirst().size(), ranges, settings);
         environment = Environment.create(
                 parameters,
                 new SeededRandom(Long.getLong("rondo.seed", 1)),
                 System.getProperty("rondo.trace") == null ? null : System.out::println);
-        List<Placement> placements = Stream.of(replicasOfA, replicasOfB, replicasOfA)
+        List<Placement> placements = Stream.concat(replicasByRange.stream(), Stream.of(replicasByRange.getFirst()))
                 .map(replicas -> Placement.createStable(1, replicas))
                 .toList();
         ring = new StaticRing(new Topology(1, ranges, placements));
