@@ -80,8 +80,8 @@ test('a request ID in the payload applies once', async () => {
 });
 
 test('an unsupported statement names the feature', async () => {
-  await assert.rejects(client.execute('CREATE INDEX ON items (name)'), {
+  await assert.rejects(client.execute('DROP MATERIALIZED VIEW items'), {
     code: types.responseErrorCodes.invalid,
-    message: /secondary indexes/,
+    message: /materialized views/,
   });
 });

@@ -103,5 +103,5 @@ class StockDriverTest(unittest.TestCase):
     def test_errors_have_their_types(self) -> None:
         self.assertRaises(AlreadyExists, self.session.execute, "CREATE TABLE items (k int PRIMARY KEY)")
         self.assertRaisesRegex(
-            InvalidRequest, "secondary indexes", self.session.execute, "CREATE INDEX ON items (name)"
+            InvalidRequest, "materialized views", self.session.execute, "DROP MATERIALIZED VIEW v"
         )

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.netty.channel.ChannelHandler;
 import io.rondo.cql.command.Commands;
+import io.rondo.cql.index.IndexCommands;
 import io.rondo.cql.receipt.Receipts;
 import io.rondo.cql.request.RoleCommands;
 import io.rondo.cql.schema.SchemaCodec;
@@ -400,7 +401,8 @@ final class RunningNode implements MembershipListener, AdministeredNode {
                 new RowExportFiles(directory.getPath(), membership),
                 observations,
                 membership,
-                Membership.extendDecoder(RestoreCommand.extendDecoder(Receipts.extendDecoder(Commands::decode))),
+                Membership.extendDecoder(RestoreCommand.extendDecoder(
+                        IndexCommands.extendDecoder(Receipts.extendDecoder(Commands::decode)))),
                 connector,
                 handshaker,
                 loopMetrics,

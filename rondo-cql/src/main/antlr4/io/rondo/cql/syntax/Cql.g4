@@ -24,14 +24,14 @@ describe
       ( list=(CLUSTER | KEYSPACES | TABLES | TYPES | FUNCTIONS | AGGREGATES)
       | FULL? SCHEMA
       | ONLY? KEYSPACE identifier?
-      | (tableWord | TYPE)? name
+      | (tableWord | TYPE | INDEX)? name
       ) (WITH INTERNALS)?
     ;
 
 // The rest of the statement is skipped, so that the error can name the feature.
 unsupported
     : (CREATE (OR REPLACE)? | ALTER | DROP | DESCRIBE | DESC)
-      (CUSTOM? INDEX | MATERIALIZED VIEW | FUNCTION | AGGREGATE | TRIGGER) remainder
+      (MATERIALIZED VIEW | FUNCTION | AGGREGATE | TRIGGER) remainder
     ;
 
 remainder : ~';'* ;
@@ -129,7 +129,11 @@ schemaStatement
     | ALTER (tableWord | TYPE) ifExists? name alteration                               # alterObject
     | DROP (tableWord | TYPE) ifExists? name                                           # dropObject
     | CREATE TYPE ifNotExists? name '(' definition (',' definition?)* ')'              # createType
+    | CREATE (CUSTOM | UNIQUE)? INDEX ifNotExists? identifier? ON name
+      '(' (indexTarget (',' indexTarget)*)? ')' (USING STRING)? (WITH properties)?     # createIndex
+    | DROP INDEX ifExists? name                                                        # dropIndex
     ;
+indexTarget : column=identifier | (FULL | part=identifier) '(' column=identifier ')' ;
 keyspaceWord : KEYSPACE | SCHEMA ;
 tableWord : TABLE | COLUMNFAMILY ;
 ifExists : IF EXISTS ;
@@ -203,7 +207,7 @@ identifier
     | COUNTER | CUSTOM | DEFAULT | DISTINCT | ELSE | END | EXISTS | FILTERING | FUNCTION | FUNCTIONS | GROUP | INTERNALS
     | JSON | KEY | KEYSPACES | LET | LIKE | LIST | NOSUPERUSER | ONLY | PARTITION | PASSWORD | PER | PERMISSION
     | PERMISSIONS | REPLACE | REQUEST_ID | RETURNING | ROLE | ROLES | STATIC | STORAGE | SUPERUSER | TABLES | THEN | TIMESTAMP
-    | TRANSACTION | TRIGGER | TTL | TYPE | TYPES | UNSET | USER | USERS | VALUES
+    | TRANSACTION | TRIGGER | TTL | TYPE | TYPES | UNIQUE | UNSET | USER | USERS | VALUES
     ;
 
 // Tokens
@@ -311,6 +315,7 @@ TRUNCATE : 'truncate' ;
 TTL : 'ttl' ;
 TYPE : 'type' ;
 TYPES : 'types' ;
+UNIQUE : 'unique' ;
 UNLOGGED : 'unlogged' ;
 UNSET : 'unset' ;
 UPDATE : 'update' ;

@@ -1,6 +1,7 @@
 package io.rondo.cql.auth;
 
 import io.rondo.cql.schema.SchemaScope;
+import io.rondo.cql.schema.Table;
 import io.rondo.cql.select.StatusPlan;
 import io.rondo.cql.syntax.DataStatement;
 import io.rondo.cql.syntax.QualifiedName;
@@ -12,6 +13,7 @@ import io.rondo.cql.syntax.Statement;
 import io.rondo.cql.system.SystemSchema;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A permission on a resource: one that a role holds, or that a statement requires. */
 public record Grant(Permission permission, Resource resource) {
@@ -60,12 +62,12 @@ public record Grant(Permission permission, Resource resource) {
             case DataStatement.Modification write -> Stream.of(onTable(Permission.MODIFY, write.table(), scope));
             case DataStatement composite -> composite.streamParts().flatMap(part -> streamRequired(part, scope));
             case Statement.Truncate truncate -> Stream.of(onTable(Permission.MODIFY, truncate.table(), scope));
-            case SchemaStatement change -> Stream.of(getRequiredForChange(change, scope));
+            case SchemaStatement change -> Stream.ofNullable(findRequiredForChange(change, scope));
             case Statement.Use _, Statement.Describe _, RoleStatement _ -> Stream.of();
         };
     }
 
-    private static Grant getRequiredForChange(SchemaStatement statement, SchemaScope scope) {
+    private static @Nullable Grant findRequiredForChange(SchemaStatement statement, SchemaScope scope) {
         Resource keyspace = new Resource(scope.getKeyspaceName(statement.getTarget()), null);
         return switch (statement) {
             case SchemaStatement.CreateKeyspace _ -> new Grant(Permission.CREATE, ALL_KEYSPACES);
@@ -74,6 +76,11 @@ public record Grant(Permission permission, Resource resource) {
             case SchemaStatement.DropKeyspace _, SchemaStatement.DropType _ -> new Grant(Permission.DROP, keyspace);
             case SchemaStatement.AlterTable alter -> onTable(Permission.ALTER, alter.table(), scope);
             case SchemaStatement.DropTable drop -> onTable(Permission.DROP, drop.table(), scope);
+            case SchemaStatement.CreateIndex create -> onTable(Permission.ALTER, create.table(), scope);
+            case SchemaStatement.DropIndex drop -> {
+                Table table = scope.findIndexedTable(drop.index());
+                yield table == null ? null : new Grant(Permission.ALTER, new Resource(table.keyspace(), table.name()));
+            }
         };
     }
 

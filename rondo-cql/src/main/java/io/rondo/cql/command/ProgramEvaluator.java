@@ -127,6 +127,10 @@ final class ProgramEvaluator {
 
     /** Every write of a program passes through here. */
     private byte[] finishBranch(WriteProgram program, Status status, int branchIndex, Workspace workspace) {
+        String refusal = workspace.findRefusal();
+        if (refusal != null) {
+            throw invalid(refusal);
+        }
         ProgramEpilogue epilogue = program.epilogue();
         if (epilogue != null) {
             for (int index = 0; index < epilogue.constraints().size(); index++) {

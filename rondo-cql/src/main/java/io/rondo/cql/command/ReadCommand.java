@@ -95,7 +95,7 @@ public record ReadCommand(List<Span> spans, long[] tokens) implements Command {
         return isComplete;
     }
 
-    void write(ByteWriter writer) {
+    public void write(ByteWriter writer) {
         writer.writeList(
                 spans,
                 (output, span) -> output.writeBytes(span.start())
@@ -105,7 +105,7 @@ public record ReadCommand(List<Span> spans, long[] tokens) implements Command {
                         .writeVarint(span.byteLimit()));
     }
 
-    static ReadCommand read(ByteReader reader) {
+    public static ReadCommand read(ByteReader reader) {
         return new ReadCommand(reader.readList(input -> new Span(
                 input.readBytes(),
                 input.readNullableBytes(),

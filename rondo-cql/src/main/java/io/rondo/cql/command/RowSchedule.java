@@ -50,8 +50,8 @@ final class RowSchedule {
     private final List<RowActions> discardedRows = new ArrayList<>();
     private final List<Write.DeleteInterval> deletedIntervals = new ArrayList<>();
 
-    /** The union of {@link #deletedIntervals}: the end of each disjoint interval by its start. */
-    private final NavigableMap<byte[], byte[]> deletedEnds = new TreeMap<>(Keys.ORDER);
+    /** The union of {@link #deletedIntervals}. */
+    private final IntervalUnion deletedKeys = new IntervalUnion();
 
     /** Reused for the first row, which is the only one of most programs. */
     private final List<Action> firstActions = new ArrayList<>();
@@ -83,7 +83,7 @@ final class RowSchedule {
     @Nullable
     RowActions findRow(byte[] key) {
         RowActions row = writtenRows.get(key);
-        return row == null && findDeletedInterval(key) != null ? DELETED_ROW : row;
+        return row == null && deletedKeys.contains(key) ? DELETED_ROW : row;
     }
 
     void addCheck(WriteProgram program, Check check) {
@@ -114,7 +114,7 @@ final class RowSchedule {
         writtenRows.clear();
         discardedRows.clear();
         deletedIntervals.clear();
-        deletedEnds.clear();
+        deletedKeys.clear();
         mutationCount = 0;
         actionCount = 0;
     }
@@ -124,7 +124,7 @@ final class RowSchedule {
         RowActions row = writtenRows.get(key);
         if (row == null) {
             row = new RowActions(
-                    findDeletedInterval(key) == null ? rowIndex : NO_ROW,
+                    deletedKeys.contains(key) ? NO_ROW : rowIndex,
                     writtenRows.isEmpty() && discardedRows.isEmpty() ? firstActions : new ArrayList<>(2));
             writtenRows.put(key, row);
         }
@@ -143,14 +143,6 @@ final class RowSchedule {
         discardedRows.addAll(coveredRows.values());
         coveredRows.clear();
         deletedIntervals.add(new Write.DeleteInterval(start, end));
-        Map.Entry<byte[], byte[]> first = findDeletedInterval(start);
-        Map.Entry<byte[], byte[]> last = findDeletedInterval(end);
-        deletedEnds.subMap(start, true, end, true).clear();
-        deletedEnds.put(first == null ? start : first.getKey(), last == null ? end : last.getValue());
-    }
-
-    private Map.@Nullable Entry<byte[], byte[]> findDeletedInterval(byte[] key) {
-        Map.Entry<byte[], byte[]> interval = deletedEnds.floorEntry(key);
-        return interval != null && Keys.ORDER.compare(key, interval.getValue()) < 0 ? interval : null;
+        deletedKeys.add(start, end);
     }
 }

@@ -59,13 +59,16 @@ public final class SchemaEditor {
         metadataLossCount = lossCount;
     }
 
-    /** Marks the constraints that a statement adds to a table which may have rows. */
+    /** Marks the constraints that a statement adds to a table which may have rows, and names the node that builds an index. */
     public void setValidation(Constraint.Validation newValidation) {
         validation = newValidation;
     }
 
     /** Returns the new schema, or throws a {@link CqlException}. */
     public Schema apply(SchemaStatement statement) {
+        if (statement instanceof SchemaStatement.CreateIndex) {
+            Features.checkAvailable(featureLevel, "CREATE INDEX");
+        }
         Schema changed = applyStatement(statement);
         if (changed.getTables().anyMatch(table -> !table.constraints().isEmpty())) {
             Features.checkAvailable(featureLevel, "CHECK");
@@ -100,6 +103,9 @@ public final class SchemaEditor {
                         alter.isConditional(),
                         (keyspace, type) -> TypeEditor.alter(keyspace, type, alter.alteration()));
             case DropType drop -> editType(drop.type(), drop.isConditional(), TypeEditor::drop);
+            case SchemaStatement.CreateIndex create ->
+                editTable(create.table(), false, (keyspace, table) -> createIndex(keyspace, table, create));
+            case SchemaStatement.DropIndex drop -> dropIndex(drop);
         };
     }
 
@@ -163,6 +169,23 @@ public final class SchemaEditor {
                                             former.column().type()));
                 });
         return altered;
+    }
+
+    private Keyspace createIndex(Keyspace keyspace, Table table, SchemaStatement.CreateIndex statement) {
+        if (statement.name() != null) {
+            checkName("Index", statement.name());
+        }
+        return keyspace.withTable(
+                IndexEditor.createIndex(keyspace, table, statement, selectTableId(), validation.hostId(), warnings));
+    }
+
+    private Schema dropIndex(SchemaStatement.DropIndex statement) {
+        if (statement.isConditional() && scope.findIndexedTable(statement.index()) == null) {
+            return schema;
+        }
+        Table table = scope.getIndexedTable(statement.index());
+        return schema.withKeyspace(scope.getKeyspace(table.keyspace())
+                .withTable(IndexEditor.dropIndex(table, statement.index().name())));
     }
 
     private static Keyspace createType(Keyspace keyspace, CreateType statement) {

@@ -4,6 +4,7 @@ import io.rondo.cql.CqlException;
 import io.rondo.cql.command.CompiledRule;
 import io.rondo.cql.schema.Column;
 import io.rondo.cql.schema.Constraint;
+import io.rondo.cql.schema.Index;
 import io.rondo.cql.schema.Keyspace;
 import io.rondo.cql.schema.Table;
 import io.rondo.cql.schema.TypeResolver;
@@ -149,6 +150,10 @@ final class TableEditor {
                 Column column = table.getColumn(name);
                 if (column.isPrimaryKey()) {
                     throw CqlException.invalid("Cannot drop PRIMARY KEY column " + name);
+                }
+                Index index = table.findIndex(column);
+                if (index != null) {
+                    throw CqlException.invalid("Cannot drop column " + name + " before its index " + index.name());
                 }
                 columns.remove(column);
             }

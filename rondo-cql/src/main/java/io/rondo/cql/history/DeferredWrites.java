@@ -110,4 +110,9 @@ public final class DeferredWrites implements Workspace {
     public ClockGaps getClockGaps() {
         return workspace.getClockGaps();
     }
+
+    @Override
+    public @Nullable String findRefusal() {
+        return workspace.findRefusal();
+    }
 }

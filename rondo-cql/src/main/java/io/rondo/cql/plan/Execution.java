@@ -29,6 +29,11 @@ public interface Execution {
 
     Database getDatabase();
 
+    /** Makes {@code interceptor} submit all further commands of {@link #getDatabase}. Only a client's request writes to indexed tables. */
+    default void setWriteInterceptor(WriteInterceptor interceptor) {
+        throw new UnsupportedOperationException("This execution cannot write to a table with an index");
+    }
+
     /** The ranges of {@link #getDatabase}. */
     Ranges getRanges();
 

@@ -28,7 +28,7 @@ public final class Planner {
                 Plan statusPlan = StatusPlan.tryPlan(compiler, scope, select);
                 yield statusPlan != null
                         ? statusPlan
-                        : new SelectPlan(Query.compile(compiler, select), scope.getVariables());
+                        : new SelectPlan(Query.compile(compiler, select, true), scope.getVariables());
             }
             case DataStatement.Modification modification -> WritePlan.plan(modification, scope);
             case DataStatement.Batch batch -> WritePlan.plan(batch, scope);

@@ -13,6 +13,7 @@ import io.rondo.cql.plan.Execution;
 import io.rondo.cql.plan.MemoryMeter;
 import io.rondo.cql.plan.Plan;
 import io.rondo.cql.plan.Result;
+import io.rondo.cql.plan.WriteInterceptor;
 import io.rondo.cql.request.Transition.Move;
 import io.rondo.cql.row.Limits;
 import io.rondo.cql.system.SystemTables;
@@ -20,6 +21,7 @@ import io.rondo.cql.type.ColumnSpec;
 import io.rondo.protocol.api.Callback;
 import io.rondo.protocol.api.Command;
 import io.rondo.protocol.api.Database;
+import io.rondo.protocol.api.DeadlineDatabase;
 import io.rondo.protocol.api.ReadResult;
 import io.rondo.protocol.host.Clock;
 import io.rondo.protocol.ring.Ranges;
@@ -36,6 +38,7 @@ final class Attempt implements Execution, Database {
     private @Nullable PlannedRequest planned;
     private byte[] @Nullable [] values = StatementMessage.NO_VALUES;
     private @Nullable Database systemDatabase;
+    private @Nullable WriteInterceptor writeInterceptor;
     private List<ColumnSpec> preparedColumns = List.of();
     private @Nullable Result result;
     private @Nullable CqlException error;
@@ -206,9 +209,19 @@ final class Attempt implements Execution, Database {
     }
 
     @Override
+    public void setWriteInterceptor(WriteInterceptor interceptor) {
+        writeInterceptor = interceptor;
+    }
+
+    @Override
     public void submit(Command command, Callback<byte[]> callback) {
         if (BoundedDatabase.needsLimit(command)) {
             new BoundedDatabase(this, Limits.MAX_INPUT_BYTES).submit(command, callback);
+        } else if (writeInterceptor != null) {
+            isWriteSubmitted = true;
+            DeadlineDatabase database = request.getEnvironment().database();
+            writeInterceptor.submitWrite(
+                    (extended, next) -> database.submit(extended, startDatabaseCall(), next), command, callback);
         } else {
             isWriteSubmitted = isWrite();
             request.getEnvironment()

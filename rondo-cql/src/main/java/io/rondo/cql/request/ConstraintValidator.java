@@ -2,38 +2,18 @@ package io.rondo.cql.request;
 
 import static java.util.Objects.requireNonNull;
 
-import io.rondo.cql.CqlException;
 import io.rondo.cql.StoredValue;
-import io.rondo.cql.command.BoundedDatabase;
 import io.rondo.cql.ddl.ConstraintEditor;
-import io.rondo.cql.plan.Caller;
-import io.rondo.cql.plan.ClusterMetadata;
-import io.rondo.cql.plan.CostMeter;
-import io.rondo.cql.plan.Execution;
-import io.rondo.cql.plan.InternalCaller;
-import io.rondo.cql.plan.MemoryMeter;
-import io.rondo.cql.plan.NoLimits;
-import io.rondo.cql.plan.Result;
-import io.rondo.cql.row.Limits;
 import io.rondo.cql.schema.Constraint;
 import io.rondo.cql.schema.Constraint.Validation;
 import io.rondo.cql.schema.Schema;
 import io.rondo.cql.schema.Table;
 import io.rondo.cql.select.ValidationScan;
 import io.rondo.cql.select.ValidationScan.Violation;
-import io.rondo.cql.system.ClusterView;
-import io.rondo.protocol.api.Command;
-import io.rondo.protocol.api.Database;
-import io.rondo.protocol.host.Clock;
-import io.rondo.protocol.ring.Ranges;
-import java.net.InetSocketAddress;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
@@ -51,25 +31,18 @@ final class ConstraintValidator {
 
     private final Environment environment;
     private final LongFunction<CompletableFuture<Boolean>> fenceAwaiter;
-    private final Executor scanExecutor;
+    private final BackgroundScans scans;
     private final Map<Validation, Job> jobs = new ConcurrentHashMap<>();
-    private final Set<InetSocketAddress> downAddresses = ConcurrentHashMap.newKeySet();
 
     /** The last schema version in which {@link #resumeValidations} has found all constraints validated. */
     private volatile long validatedVersion;
 
     /** @param fenceAwaiter tells whether a schema version has reached every majority */
-    ConstraintValidator(Environment environment, LongFunction<CompletableFuture<Boolean>> fenceAwaiter) {
+    ConstraintValidator(
+            Environment environment, BackgroundScans scans, LongFunction<CompletableFuture<Boolean>> fenceAwaiter) {
         this.environment = environment;
         this.fenceAwaiter = fenceAwaiter;
-        scanExecutor = environment.lowPriority().getDataScheduler().createExecutor();
-        environment.cluster().addListener((change, address) -> {
-            if (change == ClusterView.Change.DOWN) {
-                downAddresses.add(address);
-            } else if (change != ClusterView.Change.MOVED) {
-                downAddresses.remove(address);
-            }
-        });
+        this.scans = scans;
     }
 
     /** Starts or joins {@code validation}. The result is the violation that has removed its constraints, if this node found one. */
@@ -82,7 +55,7 @@ final class ConstraintValidator {
     /** Tests only the first rows of {@code table}, which need not be in the schema yet, and changes nothing. */
     CompletableFuture<Optional<Violation>> testFirstPage(Table table, Validation validation) {
         ValidationScan scan = new ValidationScan(table, table.getConstraints(validation));
-        return scanPage(scan, null).thenApply(_ -> Optional.ofNullable(scan.getViolation()));
+        return scans.scanPage(scan::scanPage, PAGE_SIZE, null).thenApply(_ -> Optional.ofNullable(scan.getViolation()));
     }
 
     /** Retries this node's validations after a failure, and takes over those of a node that is down. Call it periodically. */
@@ -100,7 +73,9 @@ final class ConstraintValidator {
             for (Constraint constraint : table.constraints()) {
                 Validation validation = constraint.validation();
                 isValidated &= validation == null;
-                if (validation != null && !schema.value().isRestoring() && isResponsibleFor(validation)) {
+                if (validation != null
+                        && !schema.value().isRestoring()
+                        && scans.isResponsibleFor(validation.hostId())) {
                     var _ = validateTable(table, validation);
                 }
             }
@@ -108,21 +83,6 @@ final class ConstraintValidator {
         if (isValidated) {
             validatedVersion = schema.version();
         }
-    }
-
-    private boolean isResponsibleFor(Validation validation) {
-        UUID localId = environment.cluster().getLocalNode().hostId();
-        return validation.hostId().equals(localId)
-                || environment.cluster().getPeers().stream()
-                        .filter(peer -> !downAddresses.contains(peer.clientAddress()))
-                        .allMatch(peer -> !peer.hostId().equals(validation.hostId())
-                                && peer.hostId().compareTo(localId) > 0);
-    }
-
-    private CompletableFuture<Result.Rows> scanPage(ValidationScan scan, byte @Nullable [] pagingState) {
-        PageExecution execution = new PageExecution(pagingState);
-        execution.getCostMeter().runAtLowPriority(() -> scan.scanPage(execution));
-        return execution.page;
     }
 
     private final class Job {
@@ -153,7 +113,7 @@ final class ConstraintValidator {
         }
 
         private void scanNextPage() {
-            continueAfter(scanPage(scan, pagingState), page -> {
+            continueAfter(scans.scanPage(scan::scanPage, PAGE_SIZE, pagingState), page -> {
                 if (page.pagingState() == null || scan.getViolation() != null) {
                     recordVerdict(scan.getViolation());
                 } else if (findPendingTable(environment.schema().getSnapshot().value()) == null) {
@@ -203,96 +163,6 @@ final class ConstraintValidator {
                     isRunning.set(false);
                 }
             });
-        }
-    }
-
-    /** The read of one page at low priority. It outlives the request that has started the validation. */
-    private final class PageExecution implements Execution, CostMeter {
-        final CompletableFuture<Result.Rows> page = new CompletableFuture<>();
-        private final byte @Nullable [] pagingState;
-
-        PageExecution(byte @Nullable [] pagingState) {
-            this.pagingState = pagingState;
-        }
-
-        @Override
-        public byte[] @Nullable [] getValues() {
-            return new byte[0][];
-        }
-
-        @Override
-        public long getSchemaVersion() {
-            return Command.ANY_SCHEMA_VERSION;
-        }
-
-        @Override
-        public Caller getCaller() {
-            return new InternalCaller(PAGE_SIZE, pagingState, null);
-        }
-
-        @Override
-        public ClusterMetadata getCluster() {
-            return environment;
-        }
-
-        @Override
-        public CostMeter getCostMeter() {
-            return this;
-        }
-
-        @Override
-        public MemoryMeter getMemoryMeter() {
-            return NoLimits.INSTANCE;
-        }
-
-        @Override
-        public boolean predictExpensive(long token, long knownNanos) {
-            return false;
-        }
-
-        @Override
-        public void expectCost(long knownNanos) {}
-
-        @Override
-        public void addComputation(long costNanos) {}
-
-        @Override
-        public boolean addCost(long costNanos) {
-            return true;
-        }
-
-        @Override
-        public void runAtLowPriority(Runnable step) {
-            var _ = CompletableFuture.runAsync(step, scanExecutor).whenComplete((_, error) -> {
-                if (error != null) {
-                    page.completeExceptionally(error);
-                }
-            });
-        }
-
-        @Override
-        public Database getDatabase() {
-            return new BoundedDatabase(environment.database(), Limits.MAX_INPUT_BYTES);
-        }
-
-        @Override
-        public Ranges getRanges() {
-            return environment.cluster().getRanges();
-        }
-
-        @Override
-        public Clock getClock() {
-            return environment.clock();
-        }
-
-        @Override
-        public void complete(Result result) {
-            page.complete((Result.Rows) result);
-        }
-
-        @Override
-        public void fail(CqlException error) {
-            page.completeExceptionally(error);
         }
     }
 }

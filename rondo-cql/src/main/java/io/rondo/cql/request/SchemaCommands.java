@@ -44,10 +44,13 @@ final class SchemaCommands {
 
     private final Environment environment;
     private final ConstraintValidator validator;
+    private final IndexBuilder indexBuilder;
 
     SchemaCommands(Environment environment) {
         this.environment = environment;
-        validator = new ConstraintValidator(environment, this::awaitCoverage);
+        BackgroundScans scans = new BackgroundScans(environment);
+        validator = new ConstraintValidator(environment, scans, this::awaitCoverage);
+        indexBuilder = new IndexBuilder(environment, scans, this::awaitCoverage);
     }
 
     Transition changeSchema(Request request, SchemaStatement statement, @Nullable String keyspace) {
@@ -57,9 +60,10 @@ final class SchemaCommands {
                 testAddedColumns(request, statement, keyspace), _ -> commitChange(request, statement, keyspace));
     }
 
-    /** Retries interrupted validations of constraints. Call it periodically. */
+    /** Retries interrupted validations of constraints and builds of indexes. Call it periodically. */
     void resumeValidations() {
         validator.resumeValidations();
+        indexBuilder.resumeBuilds();
     }
 
     /** A failed validation removes only constraints, so a NOT NULL column is refused before it is added to a table that has rows. */
@@ -113,28 +117,53 @@ final class SchemaCommands {
                                             "The constraint was not added to table " + table
                                                     + ", because another statement replaced it or another node found a row that violates it"));
                 }
-                return new Respond(
-                        new SchemaChange(
-                                SchemaChangeType.UPDATED,
-                                SchemaChangeTarget.TABLE,
-                                table.keyspace(),
-                                table.name(),
-                                null),
-                        warnings);
+                return respondTableUpdated(table, warnings);
             });
         });
     }
 
-    private CqlException createViolationError(Request request, ValidationScan.Violation violation) {
+    private Transition awaitBuild(Request request, IndexCreation creation, List<String> warnings) {
+        Table table = creation.table();
+        var build = environment
+                .executor()
+                .withTimeout(indexBuilder.buildIndex(table, creation.index()), VALIDATION_TIMEOUT_MICROS)
+                .exceptionally(_ -> {
+                    throw creation.createTimeoutError(indexBuilder.describeProgress(table, creation.index()));
+                });
+        return new Await<>(build, duplicates -> {
+            Schema schema = environment.getSchema();
+            return awaitFence(schema, () -> {
+                creation.checkResult(schema, duplicates, mayRead(request, table));
+                return respondTableUpdated(table, warnings);
+            });
+        });
+    }
+
+    private static Transition respondTableUpdated(Table table, List<String> warnings) {
+        return new Respond(
+                new SchemaChange(
+                        SchemaChangeType.UPDATED, SchemaChangeTarget.TABLE, table.keyspace(), table.name(), null),
+                warnings);
+    }
+
+    private boolean mayRead(Request request, Table table) {
+        return findDenial(request, List.of(new Grant(Permission.SELECT, new Resource(table.keyspace(), table.name()))))
+                == null;
+    }
+
+    private @Nullable CqlException findDenial(Request request, List<Grant> grants) {
         AccessControl accessControl = environment.accessControl();
-        Grant select = new Grant(
-                Permission.SELECT,
-                new Resource(violation.table().keyspace(), violation.table().name()));
-        boolean mayRead = accessControl == null
-                || request.getSession().getIdentity(accessControl).findDenial(List.of(select)) == null;
+        return accessControl == null
+                ? null
+                : request.getSession().getIdentity(accessControl).findDenial(grants);
+    }
+
+    private CqlException createViolationError(Request request, ValidationScan.Violation violation) {
         return CqlException.invalid("%s violates %s; the constraint was not added"
                 .formatted(
-                        mayRead ? "The row with " + violation.row() : "A row, whose key needs SELECT permission,",
+                        mayRead(request, violation.table())
+                                ? "The row with " + violation.row()
+                                : "A row, whose key needs SELECT permission,",
                         violation.constraint()));
     }
 
@@ -146,7 +175,13 @@ final class SchemaCommands {
                 accessControl != null ? new SchemaGrants(accessControl, request.getSession()) : _ -> null;
         var update = updateSchema(guard, grants, current -> {
             SchemaEditor editor = createEditor(request, current, keyspace);
-
+            // The table of an index depends on the schema.
+            CqlException denial = statement instanceof SchemaStatement.DropIndex
+                    ? findDenial(request, Grant.getRequired(statement, new SchemaScope(current, keyspace)))
+                    : null;
+            if (denial != null) {
+                throw denial;
+            }
             Schema changed = editor.apply(statement);
             warnings.clear();
             warnings.addAll(editor.getWarnings());
@@ -156,6 +191,10 @@ final class SchemaCommands {
             PendingConstraints pending = PendingConstraints.find(change.after(), statement, keyspace);
             if (pending != null) {
                 return awaitValidation(request, pending, warnings);
+            }
+            IndexCreation creation = IndexCreation.find(change.after(), statement, keyspace);
+            if (creation != null) {
+                return awaitBuild(request, creation, warnings);
             }
             List<SchemaChangeEvent> events = SchemaDiff.compute(change.before(), change.after());
             if (events.isEmpty()) {

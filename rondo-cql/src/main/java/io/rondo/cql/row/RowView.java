@@ -73,6 +73,11 @@ public final class RowView {
         return hasClustering;
     }
 
+    /** Valid until the next {@link #load}. */
+    public StoredRow getClusteredRow() {
+        return row;
+    }
+
     public boolean isClusteredRowLive() {
         return hasClustering && row.isLive();
     }

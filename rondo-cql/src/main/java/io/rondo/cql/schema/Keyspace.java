@@ -6,6 +6,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** A keyspace, with its types and tables ordered by name. */
 public record Keyspace(String name, Map<String, UserType> types, Map<String, Table> tables) {
@@ -25,6 +26,15 @@ public record Keyspace(String name, Map<String, UserType> types, Map<String, Tab
             throw CqlException.invalid("Unknown type " + name + "." + typeName);
         }
         return type;
+    }
+
+    /** The table that has the index {@code indexName}, or null. */
+    public @Nullable Table findIndexedTable(String indexName) {
+        return tables.values().stream()
+                .filter(table ->
+                        table.indexes().stream().anyMatch(index -> index.name().equals(indexName)))
+                .findAny()
+                .orElse(null);
     }
 
     public Keyspace withTable(Table table) {

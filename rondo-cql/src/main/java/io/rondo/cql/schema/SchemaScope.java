@@ -72,6 +72,21 @@ public final class SchemaScope {
         return table;
     }
 
+    /** The table of the index {@code name}, or null. */
+    public @Nullable Table findIndexedTable(QualifiedName name) {
+        Keyspace keyspace = findKeyspace.apply(getKeyspaceName(name));
+        return keyspace == null ? null : keyspace.findIndexedTable(name.name());
+    }
+
+    /** The table of the index {@code name}, or a {@link CqlException} if there is none. */
+    public Table getIndexedTable(QualifiedName name) {
+        Table table = findIndexedTable(name);
+        if (table == null) {
+            throw CqlException.invalid("Index '" + getKeyspaceName(name) + "." + name.name() + "' does not exist");
+        }
+        return table;
+    }
+
     public DataType resolveType(TypeName type, String keyspace) {
         DataType resolved = TypeResolver.resolve(type, getKeyspace(keyspace));
         addUsedTypes(resolved, getKeyspace(keyspace));

@@ -20,7 +20,7 @@ public final class EmbeddedSelect {
     private final Query query;
 
     public EmbeddedSelect(TermCompiler compiler, DataStatement.Select select) {
-        query = Query.compile(compiler, select);
+        query = Query.compile(compiler, select, false);
         if (!query.where().namesPartitions()) {
             throw invalid("The SELECT of a transaction must restrict the partition key by = or IN");
         }

@@ -2,8 +2,10 @@ package io.rondo.cql.select;
 
 import static io.rondo.cql.CqlException.invalid;
 
+import io.rondo.cql.CqlException;
 import io.rondo.cql.row.TableLayout;
 import io.rondo.cql.schema.Column;
+import io.rondo.cql.schema.Index;
 import io.rondo.cql.schema.Table;
 import io.rondo.cql.syntax.DataStatement;
 import io.rondo.cql.syntax.Expression;
@@ -20,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A validated SELECT statement.
  *
+ * @param index the one that selects the rows, or null
  * @param groupKey the columns whose values end a group when they change; null without aggregates and GROUP BY
  * @param mergeKey the ORDER BY columns if they apply across the partitions of an IN; otherwise empty
  * @param readsStaticRow whether the static row can affect the result
@@ -29,6 +32,7 @@ public record Query(
         TableLayout layout,
         Selection selection,
         WhereClause where,
+        @Nullable Index index,
         @Nullable List<Column> groupKey,
         boolean isDistinct,
         boolean isReversed,
@@ -38,14 +42,14 @@ public record Query(
         @Nullable Term perPartitionLimit,
         @Nullable Term limit) {
 
-    public static Query compile(TermCompiler compiler, DataStatement.Select select) {
+    public static Query compile(TermCompiler compiler, DataStatement.Select select, boolean usesIndexes) {
         TableLayout layout = compiler.getLayout();
         Selection selection = Selection.compile(compiler, select);
         WhereClause where = WhereClause.compile(compiler, select.where());
-        Column filtered = where.findFilteredColumn();
+        Index index = usesIndexes ? where.selectIndex(layout.table()) : null;
+        Column filtered = usesIndexes ? where.findUnindexedFilter(layout.table()) : where.findFilteredColumn();
         if (filtered != null && !select.allowsFiltering()) {
-            throw invalid("The restriction on " + filtered.name()
-                    + " filters rows, which may read far more than it returns; add ALLOW FILTERING to accept that");
+            throw createFilteringError(filtered, usesIndexes ? layout.table().findIndex(filtered) : null);
         }
         Set<Column.Kind> selectedKinds = EnumSet.noneOf(Column.Kind.class);
         selection.sourceColumns().forEach(column -> selectedKinds.add(column.kind()));
@@ -72,6 +76,7 @@ public record Query(
                 layout,
                 selection,
                 where,
+                index,
                 groupKey,
                 select.isDistinct(),
                 isReversed(select, layout, where),
@@ -88,6 +93,15 @@ public record Query(
 
     boolean mergesPartitions() {
         return !mergeKey.isEmpty();
+    }
+
+    private static CqlException createFilteringError(Column column, @Nullable Index index) {
+        String remark = index == null
+                ? ""
+                : ". Its index " + index.name() + (index.isReady() ? " answers only =" : " is still being built");
+        return invalid("The restriction on " + column.name()
+                + " filters rows, which may read far more than it returns; add ALLOW FILTERING to accept that"
+                + remark);
     }
 
     private static @Nullable Term compileLimit(TermCompiler compiler, @Nullable Expression limit, String name) {

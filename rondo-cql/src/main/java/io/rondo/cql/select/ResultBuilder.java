@@ -79,6 +79,10 @@ final class ResultBuilder {
         return !bound.isPaged() && !List.of().equals(query.groupKey()) ? Limits.MAX_RESULT_BYTES : PAGE_BYTES;
     }
 
+    boolean hasRows() {
+        return rows.getRowCount() > 0;
+    }
+
     boolean isFull() {
         return (getReturnedCount() >= bound.limit() && !query.mergesPartitions())
                 || (bound.isPaged() && (rows.getRowCount() >= bound.pageSize() || rows.getByteCount() >= PAGE_BYTES));

@@ -42,6 +42,8 @@ public final class SelectPlan implements Plan {
                 BoundQuery.bind(query, bindings, execution.getCaller().getPageSize(), state);
         if (query.where().namesPartitions()) {
             new SnapshotReader(execution, bound, PartitionSpans.bindSpans(query, bindings, state)).start();
+        } else if (query.index() != null) {
+            new IndexReader(execution, bound, query.index()).start();
         } else {
             ScanSource source = new ScanSource(query, query.where().bindTokenRange(bindings), execution, state);
             new ScanReader(execution, source, ResultBuilder.take(bound)).start(state == null);

@@ -30,18 +30,18 @@ final class SnapshotReader implements Callback<ReadResult> {
     /** Most reads end with one fetch of this size, which needs no reservation. */
     private static final int SMALL_FETCH_BYTES = 64 << 10;
 
-    private static final int MAX_SMALL_FETCH_SPANS = 16;
+    static final int MAX_SMALL_FETCH_SPANS = 16;
     private static final int MEDIUM_FETCH_BYTES = 1 << 20;
     private static final int LARGE_FETCH_BYTES = 8 << 20;
     private static final int MIN_SPAN_BYTES = 4 << 10;
 
     /** A small fetch ends at this size if its rows exceed the limits of their spans. */
-    private static final int MAX_UNRESERVED_BYTES = 1 << 20;
+    static final int MAX_UNRESERVED_BYTES = 1 << 20;
 
     /** A measurement starts with so many tokens if their rows are known to be large. */
     private static final int FIRST_LARGE_TOKEN_COUNT = 2;
     /** Also bounds the transactions that read many tokens. Dozens at a time would all time out, and be recovered. */
-    private static final int RESERVED_BYTES_PER_TOKEN = 128 << 10;
+    static final int RESERVED_BYTES_PER_TOKEN = 128 << 10;
 
     /** Most of the cost of a repeated fetch arises on threads of low priority, which measure it. */
     static final int LARGE_FETCH_COST_DIVISOR = 4;

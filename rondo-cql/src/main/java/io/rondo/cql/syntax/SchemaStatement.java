@@ -2,13 +2,14 @@ package io.rondo.cql.syntax;
 
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** A statement that changes the schema. */
 public sealed interface SchemaStatement extends Statement {
     /** Whether the statement has IF EXISTS or IF NOT EXISTS. */
     boolean isConditional();
 
-    /** The name of the table or type; for a keyspace, its name in both parts. */
+    /** The name of the table or type, or of the index to drop; for a keyspace, its name in both parts. */
     default QualifiedName getTarget() {
         return switch (this) {
             case CreateKeyspace create -> new QualifiedName(create.keyspace(), create.keyspace());
@@ -20,6 +21,8 @@ public sealed interface SchemaStatement extends Statement {
             case CreateType create -> create.type();
             case AlterType alter -> alter.type();
             case DropType drop -> drop.type();
+            case CreateIndex create -> create.table();
+            case DropIndex drop -> drop.index();
         };
     }
 
@@ -53,6 +56,25 @@ public sealed interface SchemaStatement extends Statement {
     record AlterType(QualifiedName type, boolean isConditional, Alteration alteration) implements SchemaStatement {}
 
     record DropType(QualifiedName type, boolean isConditional) implements SchemaStatement {}
+
+    /**
+     * Creates a secondary index.
+     *
+     * @param name null if it is to be generated
+     * @param isFull whether the statement names the column as {@code FULL(column)}
+     * @param className that of the USING clause
+     */
+    record CreateIndex(
+            @Nullable String name,
+            boolean isConditional,
+            boolean isUnique,
+            QualifiedName table,
+            String column,
+            boolean isFull,
+            @Nullable String className)
+            implements SchemaStatement {}
+
+    record DropIndex(QualifiedName index, boolean isConditional) implements SchemaStatement {}
 
     /** The change that ALTER TABLE or ALTER TYPE makes. */
     sealed interface Alteration {

@@ -10,10 +10,11 @@ import io.rondo.cql.syntax.SchemaStatement.Definition;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 
-/** Builds CREATE, ALTER and DROP of keyspaces, tables and types from the parse tree. */
+/** Builds CREATE, ALTER and DROP of keyspaces, tables, types and indexes from the parse tree. */
 final class SchemaStatementBuilder {
     private SchemaStatementBuilder() {}
 
@@ -45,6 +46,9 @@ final class SchemaStatementBuilder {
                 drop.TYPE() == null
                         ? new SchemaStatement.DropTable(readName(drop.name()), drop.ifExists() != null)
                         : new SchemaStatement.DropType(readName(drop.name()), drop.ifExists() != null);
+            case CqlParser.CreateIndexContext create -> buildCreateIndex(create);
+            case CqlParser.DropIndexContext drop ->
+                new SchemaStatement.DropIndex(readName(drop.name()), drop.ifExists() != null);
             default -> throw new IllegalArgumentException("Not a schema statement: " + context.getClass());
         };
     }
@@ -102,6 +106,34 @@ final class SchemaStatementBuilder {
                 readIdentifiers(key.clusteringKey),
                 clusteringOrder,
                 buildOptions(properties));
+    }
+
+    private static SchemaStatement buildCreateIndex(CqlParser.CreateIndexContext context) {
+        if (context.indexTarget().size() != 1) {
+            throw CqlException.unsupported(
+                    "an index on " + context.indexTarget().size() + " columns");
+        }
+        CqlParser.IndexTargetContext target = context.indexTarget(0);
+        if (target.part != null) {
+            throw CqlException.unsupported(
+                    "an index on the " + readIdentifier(target.part).toUpperCase(Locale.ROOT) + " of a collection");
+        }
+        if (context.properties() != null) {
+            throw CqlException.unsupported("the options of an index");
+        }
+        if (context.CUSTOM() != null && context.STRING() == null) {
+            throw CqlException.invalid("A CUSTOM index needs USING and its class");
+        }
+        return new SchemaStatement.CreateIndex(
+                context.identifier() == null ? null : readIdentifier(context.identifier()),
+                context.ifNotExists() != null,
+                context.UNIQUE() != null,
+                readName(context.name()),
+                readIdentifier(target.column),
+                target.FULL() != null,
+                context.STRING() == null
+                        ? null
+                        : Identifiers.readString(context.STRING().getSymbol()));
     }
 
     private static List<Definition> buildDefinitions(List<CqlParser.DefinitionContext> definitions) {

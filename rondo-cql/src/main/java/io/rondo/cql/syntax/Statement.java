@@ -23,7 +23,8 @@ public sealed interface Statement
             ONLY_KEYSPACE,
             TABLE,
             TYPE,
-            /** A keyspace or a table, whichever has the name. */
+            INDEX,
+            /** A keyspace, a table or an index, whichever has the name. */
             ANY
         }
     }

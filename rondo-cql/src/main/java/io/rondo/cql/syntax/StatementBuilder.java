@@ -55,9 +55,7 @@ final class StatementBuilder {
     }
 
     private static String getFeatureName(CqlParser.UnsupportedContext context) {
-        if (context.INDEX() != null) {
-            return "secondary indexes";
-        }
+
         if (context.VIEW() != null) {
             return "materialized views";
         }
@@ -241,6 +239,9 @@ final class StatementBuilder {
                     context.identifier() == null
                             ? null
                             : new QualifiedName(null, readIdentifier(context.identifier())));
+        }
+        if (context.INDEX() != null) {
+            return new Describe(Describe.Target.INDEX, readName(context.name()));
         }
         Describe.Target target = context.TYPE() != null
                 ? Describe.Target.TYPE

@@ -7,12 +7,14 @@ import static java.util.Objects.requireNonNull;
 import io.rondo.cql.CqlException;
 import io.rondo.cql.plan.Result;
 import io.rondo.cql.schema.Column;
+import io.rondo.cql.schema.Index;
 import io.rondo.cql.schema.Keyspace;
 import io.rondo.cql.schema.Schema;
 import io.rondo.cql.schema.SchemaScope;
 import io.rondo.cql.schema.Table;
 import io.rondo.cql.syntax.QualifiedName;
 import io.rondo.cql.syntax.Statement.Describe;
+import io.rondo.cql.type.CollectionType;
 import io.rondo.cql.type.ColumnSpec;
 import io.rondo.cql.type.DataType;
 import io.rondo.cql.type.NativeType;
@@ -68,7 +70,16 @@ public final class Describer {
             case KEYSPACE -> toRows(OBJECT_COLUMNS, describeContents(getKeyspace(statement.name())));
             case ONLY_KEYSPACE -> toRows(OBJECT_COLUMNS, Stream.of(describeKeyspace(getKeyspace(statement.name()))));
             case TABLE ->
-                toRows(OBJECT_COLUMNS, Stream.of(describeTable(scope.getTable(requireNonNull(statement.name())))));
+                toRows(OBJECT_COLUMNS, describeTableWithIndexes(scope.getTable(requireNonNull(statement.name()))));
+            case INDEX -> {
+                QualifiedName name = requireNonNull(statement.name());
+                Table table = scope.getIndexedTable(name);
+                yield toRows(
+                        OBJECT_COLUMNS,
+                        table.indexes().stream()
+                                .filter(index -> index.name().equals(name.name()))
+                                .map(index -> describeIndex(table, index)));
+            }
             case TYPE -> {
                 QualifiedName name = requireNonNull(statement.name());
                 yield toRows(
@@ -82,7 +93,12 @@ public final class Describer {
                         && (sessionKeyspace == null
                                 || SystemSchema.getAllKeyspaces(schema)
                                         .anyMatch(keyspace -> keyspace.name().equals(name.name())));
-                yield describe(new Describe(isKeyspace ? Describe.Target.KEYSPACE : Describe.Target.TABLE, name));
+                if (isKeyspace) {
+                    yield describe(new Describe(Describe.Target.KEYSPACE, name));
+                }
+                boolean isIndex = schema.findTable(scope.getKeyspaceName(name), name.name()) == null
+                        && scope.findIndexedTable(name) != null;
+                yield describe(new Describe(isIndex ? Describe.Target.INDEX : Describe.Target.TABLE, name));
             }
         };
     }
@@ -107,7 +123,9 @@ public final class Describer {
     private Stream<List<String>> describeContents(Keyspace keyspace) {
         return Stream.concat(
                 Stream.of(describeKeyspace(keyspace)),
-                Stream.concat(describeTypes(keyspace), describeTables(keyspace)));
+                Stream.concat(
+                        describeTypes(keyspace),
+                        keyspace.tables().values().stream().flatMap(Describer::describeTableWithIndexes)));
     }
 
     private List<String> describeKeyspace(Keyspace keyspace) {
@@ -149,6 +167,33 @@ public final class Describer {
 
     private static Stream<List<String>> describeTables(Keyspace keyspace) {
         return keyspace.tables().values().stream().map(Describer::describeTable);
+    }
+
+    private static Stream<List<String>> describeTableWithIndexes(Table table) {
+        return Stream.concat(
+                Stream.of(describeTable(table)), table.indexes().stream().map(index -> describeIndex(table, index)));
+    }
+
+    private static List<String> describeIndex(Table table, Index index) {
+        return List.of(
+                quoteName(table.keyspace()),
+                "index",
+                quoteName(index.name()),
+                "CREATE %sINDEX %s ON %s.%s (%s)%s;"
+                        .formatted(
+                                index.isUnique() ? "UNIQUE " : "",
+                                quoteName(index.name()),
+                                quoteName(table.keyspace()),
+                                quoteName(table.name()),
+                                formatIndexTarget(table, index),
+                                index.isReady() ? "" : " /* is being built */"));
+    }
+
+    static String formatIndexTarget(Table table, Index index) {
+        Column column = table.getColumn(index);
+        return column.type() instanceof CollectionType
+                ? "full(" + quoteName(column.name()) + ")"
+                : quoteName(column.name());
     }
 
     private static List<String> describeTable(Table table) {

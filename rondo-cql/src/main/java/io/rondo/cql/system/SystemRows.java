@@ -7,6 +7,7 @@ import io.rondo.cql.Murmur3Partitioner;
 import io.rondo.cql.StoredValue;
 import io.rondo.cql.schema.Column;
 import io.rondo.cql.schema.FormerColumn;
+import io.rondo.cql.schema.Index;
 import io.rondo.cql.schema.Keyspace;
 import io.rondo.cql.schema.Schema;
 import io.rondo.cql.schema.Table;
@@ -50,6 +51,9 @@ final class SystemRows {
                 getTables(keyspaces)
                         .flatMap(owner -> owner.columns().stream()
                                 .map(column -> describeColumn(owner.keyspace(), owner.name(), column)));
+            case "indexes" ->
+                getTables(keyspaces)
+                        .flatMap(owner -> owner.indexes().stream().map(index -> describeIndex(owner, index)));
             case "dropped_columns" ->
                 schema.value().history().formerColumns().stream()
                         .filter(FormerColumn::isDropped)
@@ -145,6 +149,16 @@ final class SystemRows {
                 "kind", column.kind().name().toLowerCase(Locale.ROOT),
                 "position", column.position(),
                 "type", column.type().toString());
+    }
+
+    private static Map<String, Object> describeIndex(Table table, Index index) {
+        String target = Describer.formatIndexTarget(table, index);
+        return Map.of(
+                "keyspace_name", table.keyspace(),
+                "table_name", table.name(),
+                "index_name", index.name(),
+                "kind", "COMPOSITES",
+                "options", index.isUnique() ? Map.of("target", target, "unique", "true") : Map.of("target", target));
     }
 
     private static UUID createUuid(String name) {

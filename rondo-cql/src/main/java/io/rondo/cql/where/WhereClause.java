@@ -1,6 +1,7 @@
 package io.rondo.cql.where;
 
 import static io.rondo.cql.CqlException.invalid;
+import static java.util.Objects.requireNonNull;
 
 import io.rondo.cql.bytes.Writers;
 import io.rondo.cql.command.Comparison;
@@ -10,6 +11,8 @@ import io.rondo.cql.row.RowView;
 import io.rondo.cql.row.Slice;
 import io.rondo.cql.row.TableLayout;
 import io.rondo.cql.schema.Column;
+import io.rondo.cql.schema.Index;
+import io.rondo.cql.schema.Table;
 import io.rondo.cql.syntax.Expression;
 import io.rondo.cql.syntax.Relation;
 import io.rondo.cql.syntax.Relation.Operator;
@@ -41,6 +44,9 @@ public final class WhereClause {
     private final List<Restriction> filters;
     private final boolean hasVolatilePartitionKey;
     private final boolean namesOneRow;
+
+    /** The equality by which an index selects the rows, in a clause that would otherwise need a scan. It is no filter. */
+    private @Nullable Restriction indexedEquality;
 
     private WhereClause(TableLayout layout, List<Restriction> restrictions, List<TokenBound> tokenBounds) {
         checkConflicts(restrictions);
@@ -123,6 +129,41 @@ public final class WhereClause {
     /** The first column that needs a filter, or null if none does. */
     public @Nullable Column findFilteredColumn() {
         return filters.isEmpty() ? null : filters.getFirst().getFirstColumn();
+    }
+
+    /** As {@link #findFilteredColumn}, without the filters that an index of {@code table} could answer. */
+    public @Nullable Column findUnindexedFilter(Table table) {
+        return filters.stream()
+                .filter(filter -> findReadyIndex(table, filter) == null)
+                .map(Restriction::getFirstColumn)
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** Turns a filter into a lookup, unless the clause names its partitions. Returns the index of {@code table} that answers it, or null. */
+    public @Nullable Index selectIndex(Table table) {
+        Index selected = null;
+        for (Restriction filter : namesPartitions() ? List.<Restriction>of() : filters) {
+            Index index = findReadyIndex(table, filter);
+            if (index != null && (selected == null || (index.isUnique() && !selected.isUnique()))) {
+                selected = index;
+                indexedEquality = filter;
+            }
+        }
+        filters.remove(indexedEquality);
+        return selected;
+    }
+
+    /** The value to look up in the result of {@link #selectIndex}. */
+    public byte[] bindIndexedValue(Bindings bindings) {
+        return requireNonNull(indexedEquality).evaluateSingle(bindings);
+    }
+
+    private static @Nullable Index findReadyIndex(Table table, Restriction filter) {
+        Index index = filter.operator() == Operator.EQUAL && !filter.isTuple()
+                ? table.findIndex(filter.getFirstColumn())
+                : null;
+        return index != null && index.isReady() ? index : null;
     }
 
     public ClusteringRestrictions getClustering() {

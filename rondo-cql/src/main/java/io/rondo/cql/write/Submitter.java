@@ -14,18 +14,23 @@ import io.rondo.cql.command.ResultCallback;
 import io.rondo.cql.command.WriteCommand;
 import io.rondo.cql.command.WriteProgram;
 import io.rondo.cql.history.Volatility;
+import io.rondo.cql.index.IndexLayout;
+import io.rondo.cql.index.IndexedWrite;
 import io.rondo.cql.plan.CopyProtection;
 import io.rondo.cql.plan.Execution;
 import io.rondo.cql.plan.RequestMode;
 import io.rondo.cql.plan.Result;
 import io.rondo.cql.priority.Costs;
 import io.rondo.cql.row.Partition;
+import io.rondo.cql.schema.Table;
 import io.rondo.cql.term.Bindings;
 import io.rondo.cql.term.Term;
 import io.rondo.cql.term.VolatileValues;
 import io.rondo.cql.where.WhereClause;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntUnaryOperator;
@@ -57,6 +62,7 @@ final class Submitter {
     private final boolean canOverwrite;
     private final boolean hasVolatilePartitionKey;
     private final RequestHasher hasher;
+    private final Map<Integer, List<IndexLayout>> indexesByTableId = new HashMap<>();
 
     /** @param markerOffsets from an index into {@code statements} to the index of that statement's first value */
     Submitter(
@@ -70,6 +76,12 @@ final class Submitter {
         this.readClauses = readClauses;
         this.requestIds = requestIds;
         this.hasher = hasher;
+        for (int index = 0; index < statements.size(); index++) {
+            Table table = statements.get(index).layout().table();
+            if (!table.indexes().isEmpty()) {
+                indexesByTableId.computeIfAbsent(table.id(), _ -> IndexLayout.listOf(table));
+            }
+        }
         hasArithmetic = statements.stream().anyMatch(WriteStatement::hasArithmetic);
         canOverwrite = !statements.stream()
                 .allMatch(statement -> statement.isOnCounterTable() && statement.kind() == WriteStatement.Kind.UPDATE);
@@ -165,6 +177,9 @@ final class Submitter {
             long knownNanos,
             ResultCallback callback) {
         execution.getCostMeter().expectCost(knownNanos);
+        if (!indexesByTableId.isEmpty()) {
+            IndexedWrite.maintainIndexes(execution, program, indexesByTableId);
+        }
         // Each copy of a request generates another ID, which therefore protects nothing.
         boolean isIdGenerated = findIdSource(execution) == IdSource.GENERATED;
         boolean needsProtection = isIdGenerated

@@ -98,7 +98,7 @@ class StatementParserTest {
             SELECT * FROM t WHERE                              | unexpected end of statement
             SELECT * FROM t WHERE a = 'x                       | the quote ' is not closed
             CREATE TABLE t (order int PRIMARY KEY)             | 'order', a reserved word
-            CREATE INDEX ON t (a)                              | Unsupported feature: secondary indexes
+            CREATE INDEX ON t (entries(a))                     | Unsupported feature: an index on the ENTRIES
             DROP MATERIALIZED VIEW v                           | Unsupported feature: materialized views
             CREATE OR REPLACE FUNCTION f(a int) AS $$ a; $$    | Unsupported feature: user-defined functions
             CREATE TABLE t (a vector<float, 3> PRIMARY KEY)    | Unsupported feature: vector types

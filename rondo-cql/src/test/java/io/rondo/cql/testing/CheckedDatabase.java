@@ -3,6 +3,7 @@ package io.rondo.cql.testing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rondo.cql.command.Commands;
+import io.rondo.cql.index.IndexCommands;
 import io.rondo.protocol.api.BoundedQuery;
 import io.rondo.protocol.api.Callback;
 import io.rondo.protocol.api.Command;
@@ -194,7 +195,7 @@ public final class CheckedDatabase implements Database, Clock {
         Runnable action = beforeNextCommand;
         beforeNextCommand = () -> {};
         action.run();
-        Command command = Commands.decode(submitted.encode());
+        Command command = IndexCommands.extendDecoder(Commands::decode).decode(submitted.encode());
         commands.add(command);
         assertThat(command.getTokens())
                 .isEqualTo(submitted.getTokens())

@@ -12,6 +12,7 @@ import io.rondo.cql.plan.NoLimits;
 import io.rondo.cql.plan.RequestMode;
 import io.rondo.cql.plan.Requester;
 import io.rondo.cql.plan.Result;
+import io.rondo.cql.plan.WriteInterceptor;
 import io.rondo.cql.schema.Schema;
 import io.rondo.cql.type.ColumnSpec;
 import io.rondo.protocol.api.Command;
@@ -57,6 +58,11 @@ public record TestExecution(
     @Override
     public CopyProtection findCopyProtection() {
         return driver == null ? null : driver.createProtection(this);
+    }
+
+    @Override
+    public void setWriteInterceptor(WriteInterceptor interceptor) {
+        ((InterceptedDatabase) getDatabase).setInterceptor(interceptor);
     }
 
     @Override

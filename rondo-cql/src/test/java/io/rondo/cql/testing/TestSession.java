@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.datastax.oss.protocol.internal.ProtocolConstants.ErrorCode;
 import io.rondo.cql.CqlException;
+import io.rondo.cql.ddl.IndexEditor;
 import io.rondo.cql.ddl.Replication;
 import io.rondo.cql.ddl.SchemaEditor;
 import io.rondo.cql.horizon.InheritedHorizon;
@@ -12,7 +13,9 @@ import io.rondo.cql.plan.Plan;
 import io.rondo.cql.plan.Result;
 import io.rondo.cql.planner.Planner;
 import io.rondo.cql.reclaim.Sweeper;
+import io.rondo.cql.schema.Index;
 import io.rondo.cql.schema.Schema;
+import io.rondo.cql.schema.Table;
 import io.rondo.cql.syntax.DataStatement;
 import io.rondo.cql.syntax.ParsedStatement;
 import io.rondo.cql.syntax.SchemaStatement;
@@ -79,6 +82,13 @@ public final class TestSession {
         SchemaEditor editor = new SchemaEditor(schema, "ks", new Replication(List.of("dc1"), 3));
         editor.setFeatureLevel(featureLevel);
         schema = editor.apply(statement);
+        if (statement instanceof SchemaStatement.CreateIndex create) {
+            // No build runs, so the table must be empty.
+            Table table = schema.findTable("ks", create.table().name());
+            Index index = table.findIndex(table.getColumn(create.column()));
+            schema = schema.withKeyspace(
+                    schema.keyspaces().get("ks").withTable(IndexEditor.finishBuild(table, index, true)));
+        }
     }
 
     public Plan prepare(String cql) {
@@ -129,7 +139,7 @@ public final class TestSession {
                 pagingState,
                 requestId,
                 inheritedHorizon,
-                database,
+                new InterceptedDatabase(database),
                 CheckedDatabase.RANGES,
                 database,
                 featureLevel,

@@ -50,4 +50,9 @@ public interface Workspace {
     default ClockGaps getClockGaps() {
         return ClockGaps.NONE;
     }
+
+    /** The error with which a command that wraps this one makes it fail, in place of writing rows. It must store that as its own error. */
+    default @Nullable String findRefusal() {
+        return null;
+    }
 }

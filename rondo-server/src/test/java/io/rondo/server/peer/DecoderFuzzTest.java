@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.sun.management.ThreadMXBean;
 import io.rondo.cql.command.CommandResult;
 import io.rondo.cql.command.Commands;
+import io.rondo.cql.index.IndexCommands;
 import io.rondo.cql.receipt.Receipts;
 import io.rondo.membership.message.ControlCodec;
 import io.rondo.protocol.backup.WriteBlocks;
@@ -32,7 +33,7 @@ class DecoderFuzzTest {
         return Stream.of(
                 Named.of("message", bytes -> MessageCodec.decode(new ByteReader(bytes))),
                 Named.of("control message", ControlCodec::decode),
-                Named.of("command", Receipts.extendDecoder(Commands::decode)::decode),
+                Named.of("command", IndexCommands.extendDecoder(Receipts.extendDecoder(Commands::decode))::decode),
                 Named.of("command result", CommandResult::decode),
                 Named.of("block of writes", WriteBlocks::decode));
     }

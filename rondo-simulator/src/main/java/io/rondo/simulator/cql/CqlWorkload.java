@@ -4,6 +4,7 @@ import io.rondo.cql.Murmur3Partitioner;
 import io.rondo.cql.command.Commands;
 import io.rondo.cql.command.RequestId;
 import io.rondo.cql.horizon.Horizon;
+import io.rondo.cql.index.IndexCommands;
 import io.rondo.cql.reclaim.Sweeper;
 import io.rondo.cql.schema.Schema;
 import io.rondo.cql.type.Values;
@@ -74,7 +75,9 @@ public final class CqlWorkload {
 
     /** A {@link TestCommand} starts with the zero byte of its small ID, which is no tag of CQL. */
     public static Command decodeCommand(byte[] encoded) {
-        return encoded[0] == 0 ? TestCommand.decode(encoded) : Commands.decode(encoded);
+        return encoded[0] == 0
+                ? TestCommand.decode(encoded)
+                : IndexCommands.extendDecoder(Commands::decode).decode(encoded);
     }
 
     public int getStatementCount() {

@@ -1,0 +1,51 @@
+package io.rondo.cql.index;
+
+import io.rondo.cql.StoredValue;
+import io.rondo.protocol.api.Database;
+import io.rondo.protocol.api.Failure;
+import io.rondo.protocol.row.Keys;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.Gatherers;
+
+/** Stores the entries of one page of a build's scan. */
+public final class Backfill {
+    private static final int ENTRIES_PER_COMMAND = 64;
+    private static final int CONCURRENT_COMMAND_COUNT = 4;
+
+    private Backfill() {}
+
+    /**
+     * The result has the rows that a unique index cannot take. It is complete only once no command is in flight.
+     *
+     * @param schemaVersion the one from which {@code layout} was derived
+     */
+    public static CompletableFuture<List<Duplicate>> storeEntries(
+            Database database, IndexLayout layout, List<Entry> entries, long schemaVersion) {
+        // Adjacent keys share their ranges, and so their replicas.
+        List<BackfillCommand> commands = entries.stream()
+                .sorted(Comparator.comparing(Entry::key, Keys.ORDER))
+                .gather(Gatherers.windowFixed(ENTRIES_PER_COMMAND))
+                .map(BackfillCommand::new)
+                .toList();
+        Queue<EntryReference> conflicts = new ConcurrentLinkedQueue<>();
+        CompletableFuture<?>[] sequences = new CompletableFuture<?>[CONCURRENT_COMMAND_COUNT];
+        Arrays.fill(sequences, CompletableFuture.completedFuture(true));
+        for (int index = 0; index < commands.size(); index++) {
+            BackfillCommand command = commands.get(index);
+            int sequenceIndex = index * sequences.length / commands.size();
+            sequences[sequenceIndex] = sequences[sequenceIndex].thenCompose(_ -> {
+                CompletableFuture<byte[]> result = new CompletableFuture<>();
+                database.submit(command, StoredValue.createCallback(result, Failure.TIMEOUT));
+                return result.thenAccept(encoded -> conflicts.addAll(command.decodeConflicts(encoded)));
+            });
+        }
+        return CompletableFuture.allOf(sequences)
+                .thenCompose(_ ->
+                        RepairCommand.repairEntries(database::submit, layout, List.copyOf(conflicts), schemaVersion));
+    }
+}

@@ -1,0 +1,67 @@
+package io.rondo.cql.index;
+
+import io.rondo.protocol.api.Callback;
+import io.rondo.protocol.api.Failure;
+import io.rondo.protocol.bytes.ByteReader;
+import io.rondo.protocol.bytes.ByteWriter;
+import java.util.List;
+import java.util.function.BiConsumer;
+
+/**
+ * Submits a command that may find that it needs further keys, which depend on stored rows. It then changes nothing, and is submitted again
+ * with them.
+ */
+final class Submission implements Callback<byte[]> {
+    /** A computed value needs two attempts, and one more if a unique entry names its former owner. Further ones follow concurrent writes. */
+    private static final int MAX_ATTEMPT_COUNT = 32;
+
+    private final BiConsumer<Declaration, Callback<byte[]>> submitter;
+    private final Declaration declaration;
+    private final Callback<ByteReader> callback;
+    private int attemptCount = 1;
+
+    private Submission(
+            BiConsumer<Declaration, Callback<byte[]>> submitter,
+            Declaration declaration,
+            Callback<ByteReader> callback) {
+        this.submitter = submitter;
+        this.declaration = declaration;
+        this.callback = callback;
+    }
+
+    /** Passes to {@code callback} what the command has written after {@link #startResult}. */
+    static void submit(
+            BiConsumer<Declaration, Callback<byte[]>> submitter,
+            Declaration declaration,
+            Callback<ByteReader> callback) {
+        submitter.accept(declaration, new Submission(submitter, declaration, callback));
+    }
+
+    /** The result of a command that has changed nothing, and needs {@code keys}, which are not empty. */
+    static byte[] encodeNeededKeys(List<byte[]> keys) {
+        return new ByteWriter().writeByteArrays(keys).toArray();
+    }
+
+    /** Starts the result of a command that has run. */
+    static ByteWriter startResult() {
+        return new ByteWriter().writeByteArrays(List.of());
+    }
+
+    @Override
+    public void onSuccess(byte[] result) {
+        ByteReader reader = new ByteReader(result);
+        List<byte[]> neededKeys = reader.readList(ByteReader::readBytes);
+        if (neededKeys.isEmpty()) {
+            callback.onSuccess(reader);
+        } else if (++attemptCount > MAX_ATTEMPT_COUNT) {
+            callback.onFailure(Failure.CONTENTION);
+        } else {
+            submitter.accept(declaration.withKeys(neededKeys), this);
+        }
+    }
+
+    @Override
+    public void onFailure(Failure failure) {
+        callback.onFailure(failure);
+    }
+}

@@ -1,0 +1,303 @@
+package io.rondo.cql.select;
+
+import io.rondo.cql.CqlException;
+import io.rondo.cql.command.BoundedDatabase;
+import io.rondo.cql.command.InputSizeCheck;
+import io.rondo.cql.index.EntryReference;
+import io.rondo.cql.index.IndexLayout;
+import io.rondo.cql.index.RepairCommand;
+import io.rondo.cql.plan.Execution;
+import io.rondo.cql.priority.Costs;
+import io.rondo.cql.row.Limits;
+import io.rondo.cql.row.Partition;
+import io.rondo.cql.row.Slice;
+import io.rondo.cql.schema.Index;
+import io.rondo.cql.where.TokenRange;
+import io.rondo.cql.where.WhereClause;
+import io.rondo.protocol.api.Callback;
+import io.rondo.protocol.api.Failure;
+import io.rondo.protocol.api.ReadResult;
+import io.rondo.protocol.row.Keys;
+import io.rondo.protocol.row.Page;
+import io.rondo.protocol.row.Row;
+import io.rondo.protocol.row.Span;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Computes a page of a query by index. It reads the entries of the value, and then takes one snapshot of those entries and their rows. If the
+ * snapshot has no further entry, it has every row with the value. A value with many entries takes one snapshot for each chunk of them.
+ */
+final class IndexReader implements Callback<ReadResult> {
+    private static final int MAX_CHUNK_ENTRIES = 500;
+    private static final int MAX_CHUNK_ENTRY_BYTES = 256 << 10;
+    private static final int GROWTH_FACTOR = 4;
+
+    /** After so many snapshots with new entries, a page may end before the first of them. */
+    private static final int MAX_WHOLE_PAGE_ATTEMPTS = 4;
+
+    private static final int MAX_ATTEMPT_COUNT = 64;
+
+    private final Execution execution;
+    private final BoundQuery bound;
+    private final IndexLayout layout;
+    private final Partition partition;
+    private final ResultBuilder builder;
+    private final long deadlineMicros;
+
+    /** The bounds of the keys of the table rows that remain to be read. */
+    private byte[] startRowKey;
+
+    private final byte[] endRowKey;
+    private int maxEntryLimit = MAX_CHUNK_ENTRIES;
+    private int entryLimit;
+    private int attemptCount;
+    private boolean hasLargeRows;
+
+    /** The row that a unique entry has referred to, and that did not have the value when it was read alone. */
+    private byte @Nullable [] mismatchedRowKey;
+
+    /** The entries, and then the rows, of the current snapshot. */
+    private List<Span> spans = List.of();
+
+    IndexReader(Execution execution, BoundQuery bound, Index index) {
+        this.execution = execution;
+        this.bound = bound;
+        WhereClause where = bound.query().where();
+        layout = IndexLayout.of(bound.query().layout().table(), index);
+        partition = layout.getPartition(where.bindIndexedValue(bound.bindings()));
+        TokenRange tokens = where.bindTokenRange(bound.bindings());
+        PagingState state = bound.state();
+        if (state != null && !tokens.contains(state.getPartition().token())) {
+            throw PagingState.createError();
+        }
+        startRowKey = state == null ? Keys.getTokenStart(tokens.first()) : Keys.getSuccessor(state.lastKey());
+        endRowKey = Keys.getTokenEnd(tokens.last());
+        deadlineMicros = execution.getClock().getMonotonicMicros() + ScanReader.TIMEOUT_MICROS;
+        builder = ResultBuilder.take(bound);
+    }
+
+    void start() {
+        if (Keys.ORDER.compare(startRowKey, endRowKey) >= 0) {
+            completePage(true);
+        } else if (execution.getCostMeter().predictExpensive(partition.token(), 0)) {
+            execution.getCostMeter().runAtLowPriority(this::startChunk);
+        } else {
+            startChunk();
+        }
+    }
+
+    private void startChunk() {
+        attemptCount = 0;
+        entryLimit = Math.min(maxEntryLimit, builder.getRowDemand());
+        readEntries();
+    }
+
+    private void readEntries() {
+        if (tryStartAttempt()) {
+            execution.getCostMeter().expectCost(Costs.estimateLookups(1));
+            execution
+                    .getDatabase()
+                    .read(
+                            List.of(getEntrySpan()),
+                            continueWith(result -> readRows(result.pages().getFirst())));
+        }
+    }
+
+    private Span getEntrySpan() {
+        byte[] start = layout.getEntryKey(partition, startRowKey);
+        return layout.getIndex().isUnique()
+                ? Span.ofKey(start)
+                : new Span(start, layout.getEntryKey(partition, endRowKey), false, entryLimit, MAX_CHUNK_ENTRY_BYTES);
+    }
+
+    /** An entry that has expired counts too, so only the expiry of rows must be settled. */
+    private List<EntryReference> selectReferences(Page entries) {
+        Slice remaining = new Slice(startRowKey, endRowKey);
+        List<EntryReference> references = new ArrayList<>(entries.rows().size());
+        for (Row entry : entries.rows()) {
+            byte[] rowKey = layout.findRowKey(entry);
+            if (rowKey != null && remaining.contains(rowKey)) {
+                references.add(new EntryReference(entry.key(), rowKey));
+            }
+        }
+        return references;
+    }
+
+    private void readRows(Page entries) {
+        List<EntryReference> references = selectReferences(entries);
+        if (references.isEmpty()) {
+            completePage(true);
+            return;
+        }
+        List<Span> rowSpans = IndexedRows.createSpans(references, bound.query().readsStaticRow());
+        if (layout.getIndex().isUnique() && !Arrays.equals(references.getFirst().rowKey(), mismatchedRowKey)) {
+            ConsistentReads.readPartition(
+                    execution.getDatabase(),
+                    execution.getClock(),
+                    rowSpans,
+                    continueWith(result -> consumeUniqueRow(references, rowSpans, result)));
+            return;
+        }
+        spans = Stream.concat(Stream.of(getEntrySpan()), rowSpans.stream()).toList();
+        if (isSmallSnapshot()) {
+            takeSnapshot();
+        } else {
+            long byteCount = hasLargeRows
+                    ? Limits.MAX_REQUEST_BYTES
+                    : (long) spans.size() * SnapshotReader.RESERVED_BYTES_PER_TOKEN;
+            execution.getMemoryMeter().reserveReadBytes(byteCount, this::checkSizeAndTakeSnapshot);
+        }
+    }
+
+    /** A row that has a unique value is the only one at the time of its read, so that needs no snapshot. */
+    private void consumeUniqueRow(List<EntryReference> references, List<Span> rowSpans, ReadResult result) {
+        IndexedRows rows = matchRows(references, rowSpans, result);
+        if (rows.getMatchCount() > 0) {
+            rows.addTo(builder);
+            completePage(true);
+        } else {
+            mismatchedRowKey = references.getFirst().rowKey();
+            readEntries();
+        }
+    }
+
+    private boolean isSmallSnapshot() {
+        return !hasLargeRows && spans.size() <= SnapshotReader.MAX_SMALL_FETCH_SPANS;
+    }
+
+    private void checkSizeAndTakeSnapshot() {
+        if (!InputSizeCheck.isNeeded(spans)) {
+            takeSnapshot();
+            return;
+        }
+        List<Span> rowSpans = spans.subList(1, spans.size());
+        new SpanPrefix(execution.getDatabase(), rowSpans, Limits.MAX_REQUEST_BYTES, Callbacks.then(this, prefix -> {
+                    spans = spans.subList(0, 1 + prefix.getSpanCount());
+                    hasLargeRows |= prefix.getSpanCount() < rowSpans.size();
+                    execution
+                            .getMemoryMeter()
+                            .reserveReadBytes(
+                                    Math.max(
+                                            prefix.getByteCount(),
+                                            (long) spans.size() * SnapshotReader.RESERVED_BYTES_PER_TOKEN),
+                                    this::takeSnapshot);
+                }))
+                .measureTokens(ParallelReads.MAX_PENDING_COUNT);
+    }
+
+    private void takeSnapshot() {
+        execution.getCostMeter().expectCost(Costs.estimateWrite(spans.size(), 0, 0));
+        int maxBytes = hasLargeRows
+                ? Limits.MAX_INPUT_BYTES
+                : Math.max(SnapshotReader.MAX_UNRESERVED_BYTES, spans.size() * SnapshotReader.RESERVED_BYTES_PER_TOKEN);
+        ConsistentReads.readByCommand(
+                new BoundedDatabase(execution.getDatabase(), maxBytes), execution.getClock(), spans, this);
+    }
+
+    @Override
+    public void onSuccess(ReadResult snapshot) {
+        continueWith(this::consumeSnapshot).onSuccess(snapshot);
+    }
+
+    @Override
+    public void onFailure(Failure failure) {
+        if (failure == Failure.RESULT_MEMORY && (!hasLargeRows || entryLimit > 1)) {
+            if (hasLargeRows) {
+                entryLimit = Math.max(1, Math.min(entryLimit, spans.size()) / GROWTH_FACTOR);
+                maxEntryLimit = entryLimit;
+            }
+            hasLargeRows = true;
+            readEntries();
+        } else {
+            execution.fail(CqlException.ofReadFailure(failure));
+        }
+    }
+
+    private void consumeSnapshot(ReadResult snapshot) {
+        Page entries = snapshot.pages().getFirst();
+        List<EntryReference> references = selectReferences(entries);
+        IndexedRows rows = matchRows(references, spans, snapshot);
+        if (rows.getCoveredCount() == references.size() && !entries.isTruncated()) {
+            consumeChunk(rows, null);
+        } else if (entries.isTruncated()
+                && entryLimit < maxEntryLimit
+                && rows.getMatchCount() < builder.getRowDemand()) {
+            entryLimit = Math.min(maxEntryLimit, GROWTH_FACTOR * entryLimit);
+            readEntries();
+        } else if (rows.getCoveredCount() > 0 && canEndChunk(entries, rows)) {
+            consumeChunk(rows, references.get(rows.getCoveredCount() - 1).rowKey());
+        } else if (tryStartAttempt()) {
+            readRows(entries);
+        }
+    }
+
+    /** Whether the rows before the first that the snapshot lacks may be used. Otherwise a small result would not be of one instant. */
+    private boolean canEndChunk(Page entries, IndexedRows rows) {
+        boolean endsPage = bound.isPaged() && builder.getRowDemand() != Span.UNLIMITED && rows.getMatchCount() > 0;
+        return entries.isTruncated()
+                || rows.getByteCount() >= Limits.MAX_REQUEST_BYTES / 2
+                || rows.getMatchCount() >= builder.getRowDemand()
+                || (endsPage && attemptCount >= MAX_WHOLE_PAGE_ATTEMPTS);
+    }
+
+    /** @param lastRowKey null if no entry follows the chunk */
+    private void consumeChunk(IndexedRows rows, byte @Nullable [] lastRowKey) {
+        var _ = RepairCommand.repairEntries(
+                execution.getDatabase()::submit, layout, rows.getStaleEntries(), execution.getSchemaVersion());
+        boolean isAdded = rows.addTo(builder);
+        if (!isAdded || lastRowKey == null || builder.isFull() || (bound.isPaged() && builder.hasRows())) {
+            completePage(isAdded && lastRowKey == null);
+        } else {
+            startRowKey = Keys.getSuccessor(lastRowKey);
+            startChunk();
+        }
+    }
+
+    private IndexedRows matchRows(List<EntryReference> references, List<Span> readSpans, ReadResult result) {
+        return new IndexedRows(
+                layout,
+                references,
+                readSpans,
+                result,
+                ConsistentReads.getGaps(result, execution.getClock()),
+                bound.query().readsStaticRow());
+    }
+
+    private void completePage(boolean isExhausted) {
+        execution.complete(builder.build(isExhausted));
+        builder.release();
+    }
+
+    private boolean tryStartAttempt() {
+        if (++attemptCount > MAX_ATTEMPT_COUNT
+                || execution.getClock().getMonotonicMicros() > deadlineMicros
+                || execution.getCaller().isCancelled()) {
+            onFailure(Failure.TIMEOUT);
+            return false;
+        }
+        return true;
+    }
+
+    /** Counts the cost of a result, and passes it to {@code action} at the priority of the execution. */
+    private Callback<ReadResult> continueWith(Consumer<ReadResult> action) {
+        return Callbacks.then(this, result -> {
+            Runnable step = () -> {
+                try {
+                    action.accept(result);
+                } catch (CqlException e) {
+                    execution.fail(e);
+                }
+            };
+            if (execution.getCostMeter().addCost(Costs.estimateFetch(result.pages()))) {
+                execution.getCostMeter().runAtLowPriority(step);
+            } else {
+                step.run();
+            }
+        });
+    }
+}
