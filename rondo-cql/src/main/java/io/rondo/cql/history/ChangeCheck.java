@@ -81,7 +81,8 @@ final class ChangeCheck {
                 | Suspicion.CUMULATIVE.getMaskIf(hasGeneratedKey || !write.isIdempotent())
                 | Suspicion.LATE.getMaskIf(isLate())
                 | Suspicion.OVERTAKEN.getMaskIf(isOvertaken)
-                | Suspicion.LATE_AND_OVERTAKEN.getMaskIf(isOvertaken && isLate());
+                | Suspicion.LATE_AND_OVERTAKEN.getMaskIf(isOvertaken && isLate())
+                | Suspicion.SUPERSEDED.getMaskIf(isOvertaken && (isSuperseded() || hasChangedInFlight(equalWrite)));
     }
 
     /** Whether the client sent this write after every write that has changed its rows since {@code entry}. */
@@ -103,14 +104,36 @@ final class ChangeCheck {
      * takes effect just before that one, and so needs no change.
      */
     private boolean isOverwritten() {
-        if (!waiver.hasClockTimestamp() || ownMark == null || ownMark.cellsHash() == CheckableWrite.NO_REPLACED_CELLS) {
+        return waiver.hasClockTimestamp()
+                && ownMark != null
+                && ownMark.cellsHash() != CheckableWrite.NO_REPLACED_CELLS
+                && isSuperseded()
+                && ownMark.cellsHash() == write.hashReplacedCells();
+    }
+
+    /** Whether a write that the same clock stamped while this one was in flight has changed its rows. */
+    private boolean isSuperseded() {
+        if (ownMark == null) {
             return false;
         }
         // A lead above the age of this write is that of a timestamp which the application has set.
         long leadMicros = ownMark.maxDriverTimestamp() - identity.driverTimestamp();
-        return leadMicros > 0
-                && leadMicros <= nowMicros - identity.sentMicros() + WriteIdentity.MAX_DRIFT_MICROS
-                && ownMark.cellsHash() == write.hashReplacedCells();
+        return leadMicros > 0 && leadMicros <= nowMicros - identity.sentMicros() + WriteIdentity.MAX_DRIFT_MICROS;
+    }
+
+    /** Whether this write is delayed, and both the equal write {@code entry} and a change of its rows may have followed its sending. */
+    private boolean hasChangedInFlight(HistoryEntry entry) {
+        if (nowMicros - identity.sentMicros() <= WriteIdentity.MAX_DRIFT_MICROS
+                || entry.micros() < identity.sentMicros()) {
+            return false;
+        }
+        for (int index = 0; index < command.getRowReadCount(); index++) {
+            byte[] row = findRow(index);
+            if (row != null && Timestamp.toClusterMicros(StoredRow.readNewestMicros(row)) > identity.sentMicros()) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Whether a second run of the write on the rows that it left would have no effect, and give the result of the first. */

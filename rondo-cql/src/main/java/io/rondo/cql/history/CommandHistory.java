@@ -30,7 +30,10 @@ final class CommandHistory {
 
     @Nullable
     HistoryEntry findDuplicate(boolean mustBeApplied) {
-        return history.findEntry(identity.exactFingerprint(), mustBeApplied, getNextSequence());
+        HistoryEntry entry = history.findEntry(identity.exactFingerprint(), mustBeApplied, getNextSequence());
+        return entry != null
+                ? entry
+                : history.findEntry(command.getWaiver().challengedFingerprint(), mustBeApplied, getNextSequence());
     }
 
     @Nullable

@@ -17,7 +17,9 @@ public enum Suspicion {
     /** An equal write has run, and a write that the client may have started after this one has changed the rows. */
     OVERTAKEN,
     /** Both {@link #LATE} and {@link #OVERTAKEN}. */
-    LATE_AND_OVERTAKEN;
+    LATE_AND_OVERTAKEN,
+    /** {@link #OVERTAKEN} by a write that was sent or committed while this one was in flight. */
+    SUPERSEDED;
 
     public static final int NONE = 0;
     public static final int ALL = (1 << values().length) - 1;

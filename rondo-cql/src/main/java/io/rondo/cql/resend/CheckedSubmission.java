@@ -8,6 +8,7 @@ import static io.rondo.cql.history.Suspicion.LATE_AND_OVERTAKEN;
 import static io.rondo.cql.history.Suspicion.OVERTAKEN;
 import static io.rondo.cql.history.Suspicion.RECENTLY_REPEATED;
 import static io.rondo.cql.history.Suspicion.REPEATED;
+import static io.rondo.cql.history.Suspicion.SUPERSEDED;
 
 import io.rondo.cql.driver.DriverTrait;
 import io.rondo.cql.history.CheckableWrite;
@@ -18,6 +19,7 @@ import io.rondo.cql.history.Finding;
 import io.rondo.cql.history.HistoryEntry;
 import io.rondo.cql.history.Suspicion;
 import io.rondo.cql.history.Waiver;
+import io.rondo.cql.history.WriteHistory;
 import io.rondo.cql.history.WriteIdentity;
 import io.rondo.cql.resend.RepeatHints.Hint;
 import io.rondo.cql.resend.RetryPermits.Retry;
@@ -41,6 +43,9 @@ final class CheckedSubmission implements Callback<byte[]> {
     /** The same for a retry that appears delayed, as each one does if the client's clock stands still. */
     private static final int MAX_DELAYED_CHALLENGE_COUNT = 8;
 
+    /** How often a superseded batch is submitted again, in case another equal write gives the rows its values. */
+    private static final int MAX_RECHECK_COUNT = 8;
+
     /** A client needs about this long to abandon a write and complete the next one. */
     private static final long MAX_PROMPT_MICROS = 2000;
 
@@ -52,6 +57,7 @@ final class CheckedSubmission implements Callback<byte[]> {
     private int waivedSuspicions;
     private List<CoordinatorId> clearedCoordinators = List.of();
     private boolean readsDeletedRows;
+    private int recheckCount;
     private EarlyWinnerQueries.@Nullable Replies earlyReplies;
 
     /** Whether the application has sent equal writes at once. Some response is then always pending, so no witness is asked. */
@@ -85,6 +91,9 @@ final class CheckedSubmission implements Callback<byte[]> {
 
     private void detectConcurrency(@Nullable Hint hint) {
         // A stalled connection also delivers equal writes together: the abandoned copies of successive requests.
+        if (frame.wasDelayedInTransit && mayBeAbandonedBatch()) {
+            frame.record.mayBeAbandoned = true;
+        }
         boolean hasConcurrentWrite = frame.record.hasConcurrentEqualWrite() && !frame.isStalled();
         if (hint != null && hasConcurrentWrite) {
             frame.guard.hints.markConcurrent(hint, frame.arrivalMicros);
@@ -94,7 +103,8 @@ final class CheckedSubmission implements Callback<byte[]> {
     }
 
     private int getInitialWaivers() {
-        int waivers = REPEATED.getMaskIf(!frame.mayBeRenewedResend());
+        int waivers = REPEATED.getMaskIf(!frame.mayBeRenewedResend())
+                | SUPERSEDED.getMaskIf(!mayBeAbandonedBatch() || isSentConcurrently);
         if (isGuardedByCondition()) {
             waivers |= RESPONSE_SUSPICIONS;
         }
@@ -105,7 +115,7 @@ final class CheckedSubmission implements Callback<byte[]> {
             waivers |= CUMULATIVE.getMask() | LATE.getMask() | OVERTAKEN.getMask();
         }
         if (frame.driverTimestamp == frame.channel.refusedTimestamp) {
-            waivers |= DUPLICATE.getMask() | FORGOTTEN.getMask() | LATE_AND_OVERTAKEN.getMask();
+            waivers |= DUPLICATE.getMask() | FORGOTTEN.getMask() | LATE_AND_OVERTAKEN.getMask() | SUPERSEDED.getMask();
         }
         Retry retry = frame.retry;
         if (retry == null) {
@@ -126,6 +136,14 @@ final class CheckedSubmission implements Callback<byte[]> {
         return write.getCommand().getTokens()[0];
     }
 
+    /** Whether the write is a batch that may be speculative, and that its driver would retry even if it has abandoned it. */
+    private boolean mayBeAbandonedBatch() {
+        return frame.has(DriverTrait.RETRIES_ABANDONED_BATCH)
+                && frame.request.isBatch()
+                && !write.hasConditions()
+                && write.isIdempotent();
+    }
+
     private boolean canChallengeAgain() {
         return frame.request.isPrepared() || frame.has(DriverTrait.RETRIES_ONLY_UNPREPARED);
     }
@@ -141,6 +159,7 @@ final class CheckedSubmission implements Callback<byte[]> {
                 waivedSuspicions,
                 clearedCoordinators,
                 frame.retry == null ? Finding.NO_STATE : frame.retry.challengedState(),
+                frame.getChallengedFingerprint(),
                 frame.hasClockTimestamp(),
                 readsDeletedRows,
                 earlyReplies != null);
@@ -285,6 +304,8 @@ final class CheckedSubmission implements Callback<byte[]> {
             frame.refuse("its connection has closed");
         } else if (frame.retry == null && mayBeResend(status)) {
             frame.challengeFirstAttempt(finding);
+        } else if ((suspicions & ~RESPONSE_SUSPICIONS) == SUPERSEDED.getMask()) {
+            resolveSupersededBatch();
         } else if ((suspicions & ~RESPONSE_SUSPICIONS) != Suspicion.NONE) {
             if (frame.isRetriedIfAbandoned() || !frame.tryChallenge(finding)) {
                 submitUnlessStalled();
@@ -306,6 +327,19 @@ final class CheckedSubmission implements Callback<byte[]> {
         }
         return !frame.has(DriverTrait.REUSES_STREAM_IDS)
                 || (isGuardedByCondition() ? !status.isSent() : status != ResponseStatus.RECEIVED);
+    }
+
+    /** The batch is an abandoned copy, or another thread has overtaken it. Both are safe to run once they change nothing. */
+    private void resolveSupersededBatch() {
+        frame.record.mayBeAbandoned = true;
+        if (++recheckCount <= MAX_RECHECK_COUNT && frame.getAgeMicros() < WriteHistory.LATE_MICROS / 2) {
+            submitCommand();
+        } else if (frame.wasDelayedInTransit) {
+            frame.refuse("it was delayed, an equal batch has run, and a later write has changed its rows");
+        } else {
+            waivedSuspicions |= SUPERSEDED.getMask();
+            submitCommand();
+        }
     }
 
     /** No further challenge is possible. An error would fail writes that merely compete for a row. */

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.rondo.cql.Murmur3Partitioner;
 import io.rondo.cql.driver.Driver;
 import io.rondo.cql.history.WriteHistory;
+import io.rondo.cql.history.WriteIdentity;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -36,6 +37,8 @@ public final class ClientChannel {
     private final LongArrayList unpreparedBatches = new LongArrayList();
     private volatile long lastFrameMicros;
     private volatile long lastSilenceEndMicros;
+    private volatile long lastGapStartMicros;
+    private volatile long lastGapEndMicros;
 
     public ClientChannel(Driver driver) {
         this.driver = driver;
@@ -56,6 +59,10 @@ public final class ClientChannel {
     public void recordFrame(int streamId, long nowMicros) {
         if (nowMicros - lastFrameMicros > WriteHistory.LATE_MICROS) {
             lastSilenceEndMicros = nowMicros;
+        }
+        if (nowMicros - lastFrameMicros > WriteIdentity.MAX_DRIFT_MICROS) {
+            lastGapStartMicros = lastFrameMicros;
+            lastGapEndMicros = nowMicros;
         }
         lastFrameMicros = nowMicros;
         streams.recordFrame(streamId);
@@ -92,6 +99,11 @@ public final class ClientChannel {
 
     public boolean hasFrameAfter(long micros) {
         return lastFrameMicros > micros;
+    }
+
+    /** Whether {@code micros} lies in the last gap between frames that exceeded {@link WriteIdentity#MAX_DRIFT_MICROS}. */
+    boolean isInLastGap(long micros) {
+        return lastGapStartMicros <= micros && micros < lastGapEndMicros;
     }
 
     /** Whether the connection has delivered nothing for a while since {@code startMicros}, as in a stall. A wrong clock does not cause that. */

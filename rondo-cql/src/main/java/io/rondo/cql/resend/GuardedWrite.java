@@ -45,6 +45,9 @@ public final class GuardedWrite {
     /** What the client's clock adds to {@link #arrivalDelayMicros}, if the connection is too new to measure a delay. */
     private final long assumedDelayMicros;
 
+    /** Whether a stall of its connection has delayed the frame by a measurable time. */
+    final boolean wasDelayedInTransit;
+
     private final boolean followsUnpreparedBatch;
 
     public GuardedWrite(ResendGuard guard, ClientChannel channel, ClientRequest request, long driverTimestamp) {
@@ -60,6 +63,7 @@ public final class GuardedWrite {
         followsUnpreparedBatch = isRenewedBatch && channel.takeUnpreparedBatch(fingerprint);
         arrivalMicros = getNowMicros();
         arrivalDelayMicros = channel.delays.recordWrite(driverTimestamp, arrivalMicros);
+        wasDelayedInTransit = channel.isInLastGap(arrivalMicros - arrivalDelayMicros + WriteIdentity.MAX_DRIFT_MICROS);
         assumedDelayMicros = channel.hasAnsweredWrite
                 ? 0
                 : Math.max(
@@ -182,6 +186,13 @@ public final class GuardedWrite {
     public boolean isStalled() {
         return getAgeMicros() > WriteHistory.LATE_MICROS
                 && channel.wasSilentSince(arrivalMicros - WriteHistory.LATE_MICROS, getNowMicros());
+    }
+
+    /** The exact fingerprint that this write had when it was challenged, if its driver has replaced the timestamp since. */
+    long getChallengedFingerprint() {
+        return retry == null || retry.hasSameTimestamp() || !isRenewedAfterUnprepared(channel, request)
+                ? NO_FINGERPRINT
+                : hashExactWrite(channel, request, driverTimestamp - retry.timestampStepMicros());
     }
 
     /** Whether the driver may have sent this write with a new timestamp, because the response to a copy did not arrive. */

@@ -56,6 +56,9 @@ final class WitnessTable {
         /** Set before the write is submitted. */
         private List<UnconfirmedWrites.Entry> unconfirmedEntries = List.of();
 
+        /** Whether the write may be an abandoned copy, which does not show that the application sends equal writes concurrently. */
+        volatile boolean mayBeAbandoned;
+
         private int winnerSequence;
         private volatile long responseIndex = StreamReuse.NO_INDEX;
 
@@ -72,7 +75,10 @@ final class WitnessTable {
                 for (WriteRecord other = older;
                         other != null && id - other.id <= MAX_CONCURRENCY_SCAN_LENGTH;
                         other = other.older) {
-                    if (other.fingerprint == fingerprint && other.channel == channel && other.state != State.FLUSHED) {
+                    if (other.fingerprint == fingerprint
+                            && other.channel == channel
+                            && other.state != State.FLUSHED
+                            && !other.mayBeAbandoned) {
                         return true;
                     }
                 }

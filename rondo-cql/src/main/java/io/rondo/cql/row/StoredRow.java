@@ -159,6 +159,11 @@ public final class StoredRow {
         return encoded.length == HEADER_LENGTH;
     }
 
+    /** The newest write time of {@code encoded}, or 0 if it is in an unknown format. */
+    public static long readNewestMicros(byte[] encoded) {
+        return encoded[0] == FORMAT_VERSION ? ByteReader.getFixed(encoded, HEADER_LENGTH - Long.BYTES, Long.BYTES) : 0;
+    }
+
     /** False for a table row in an unknown format. */
     public static boolean hasTtl(byte[] encoded) {
         return encoded[0] == FORMAT_VERSION && (encoded[ROW_FLAGS_OFFSET] & Cell.HAS_TTL) != 0;

@@ -152,6 +152,50 @@ class ResentWriteTest {
     }
 
     @Test
+    void abandonedBatchOfGocqlUndoesNothingAfterAShortStall() throws IOException {
+        supersedeBatchOfGocql(50_000);
+
+        assertThat(stalled.call(createBatch(SET_A, 10))).isInstanceOf(WriteTimeout.class);
+        assertThat(readValues()).containsExactly("b");
+    }
+
+    @Test
+    void batchOfGocqlThatAnotherThreadOvertakesApplies() throws IOException {
+        supersedeBatchOfGocql(2000);
+
+        assertThat(stalled.call(createBatch(SET_A, 10))).isInstanceOf(Result.class);
+        assertThat(readValues()).containsExactly("a");
+    }
+
+    /** Runs {@link #SET_A} and then {@link #SET_B} with timestamps above 10, while {@link #stalled} is silent for {@code stallMicros}. */
+    private void supersedeBatchOfGocql(long stallMicros) throws IOException {
+        connectDriver(GOCQL);
+        AtomicLong elapsedMicros = cluster.freezeClocks();
+        assertThat(send(stalled, "DELETE FROM ks.t WHERE k = 2", 0)).isInstanceOf(Result.class);
+        elapsedMicros.set(stallMicros / 2);
+        assertThat(healthy.call(createBatch(SET_A, stallMicros / 2))).isInstanceOf(Result.class);
+        applyWrite(SET_B, stallMicros / 2 + 1);
+        elapsedMicros.set(stallMicros);
+    }
+
+    @Test
+    void retryOfAChallengedNodeJsBatchDoesNotRepeatTheAppendOfItsEarlierCopy() throws IOException {
+        connectDriver(NODE);
+        healthy.query("CREATE TABLE ks.lists (k int PRIMARY KEY, v list<int>)");
+        String append = "UPDATE ks.lists SET v = v + [0] WHERE k = 1";
+        byte[] id = prepareStatement(healthy, append);
+        prepareStatement(stalled, append);
+        assertThat(healthy.call(createBatch(id, 1000))).isInstanceOf(Result.class);
+        assertThat(stalled.call(createBatch(id, 2000))).isInstanceOf(Unprepared.class);
+        prepareStatement(stalled, append);
+        assertThat(healthy.call(createBatch(id, 3000))).isInstanceOf(Unprepared.class);
+        assertThat(stalled.call(createBatch(id, 3000))).isInstanceOf(Result.class);
+
+        assertThat(healthy.call(createBatch(prepareStatement(healthy, append), 4000)))
+                .isInstanceOf(WriteTimeout.class);
+    }
+
+    @Test
     void batchOfGocqlWithASlowClockApplies() throws IOException {
         connectDriver(GOCQL);
         assertThat(healthy.call(createBatch(SET_A, 60_000_000))).isInstanceOf(Result.class);

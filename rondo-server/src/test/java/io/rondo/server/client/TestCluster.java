@@ -66,6 +66,8 @@ final class TestCluster implements AutoCloseable {
 
     volatile LongSupplier clusterMicros = () -> System.currentTimeMillis() * 1000;
 
+    private volatile LongSupplier monotonicMicros = EventLoop::getMonotonicMicros;
+
     volatile ClockGaps clockGaps = ClockGaps.NONE;
 
     final Clock clock = new Clock() {
@@ -81,7 +83,7 @@ final class TestCluster implements AutoCloseable {
 
         @Override
         public long getMonotonicMicros() {
-            return EventLoop.getMonotonicMicros() + monotonicOffsetMicros.get();
+            return monotonicMicros.getAsLong() + monotonicOffsetMicros.get();
         }
     };
 
@@ -150,6 +152,15 @@ final class TestCluster implements AutoCloseable {
                 .addContactPoint(nodes.getFirst().address)
                 .withLocalDatacenter("dc1")
                 .withConfigLoader(createConfig().build());
+    }
+
+    /** From now on, both clocks advance only with the returned number of microseconds. */
+    AtomicLong freezeClocks() {
+        long monotonicStartMicros = monotonicMicros.getAsLong();
+        long clusterStartMicros = clusterMicros.getAsLong();
+        monotonicMicros = () -> monotonicStartMicros;
+        clusterMicros = () -> clusterStartMicros + monotonicOffsetMicros.get();
+        return monotonicOffsetMicros;
     }
 
     @Override
