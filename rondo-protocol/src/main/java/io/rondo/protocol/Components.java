@@ -54,6 +54,7 @@ import io.rondo.protocol.runtime.HealthReports;
 import io.rondo.protocol.runtime.Identity;
 import io.rondo.protocol.runtime.Outbox;
 import io.rondo.protocol.runtime.Peers;
+import io.rondo.protocol.runtime.ResponseQueries;
 import io.rondo.protocol.runtime.Retransmitter;
 import io.rondo.protocol.runtime.RoundTrips;
 import io.rondo.protocol.runtime.Scheduler;
@@ -78,6 +79,7 @@ final class Components {
     final Capacity capacity;
     final AdmissionController admission;
     final HealthReports healthReports;
+    final ResponseQueries responseQueries;
     final DiskSpaceGuard diskSpaceGuard;
     final HealthCheck healthCheck;
     final DecisionRelay relay;
@@ -133,6 +135,7 @@ final class Components {
         healthReports = new HealthReports(self, settings, ring, scheduler, peers, failureDetector, outbox);
         diskSpaceGuard = new DiskSpaceGuard(
                 self, settings, scheduler, failureDetector, healthReports, outbox, rowStore, journal);
+        responseQueries = new ResponseQueries(host.incarnation(), ring, scheduler, failureDetector, roundTrips, outbox);
         relay = new DecisionRelay(self, ring, healthReports, outbox, observer);
         Retransmitter retransmitter = new Retransmitter(settings, scheduler, flowControl, outbox, observer);
         StreamingBudget streamingBudget = host.streamingBudget();

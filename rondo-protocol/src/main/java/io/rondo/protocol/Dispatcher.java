@@ -45,6 +45,8 @@ import io.rondo.protocol.message.Refusal;
 import io.rondo.protocol.message.RepairRefusal;
 import io.rondo.protocol.message.RepairReply;
 import io.rondo.protocol.message.RepairRequest;
+import io.rondo.protocol.message.ResponseQuery;
+import io.rondo.protocol.message.ResponseReport;
 import io.rondo.protocol.message.RestartNotice;
 import io.rondo.protocol.message.Rows;
 import io.rondo.protocol.message.RowsTooLarge;
@@ -93,6 +95,7 @@ final class Dispatcher {
             case DelegatedRead delegated -> components.reader.onDelegatedRead(sender, delegated);
             case ForwardedRead forwarded -> components.reader.onForwardedRead(sender, forwarded);
             case Fetch fetch -> onFetch(sender, fetch);
+            case ResponseQuery query -> components.responseQueries.onQuery(sender, query);
             case Ping ping -> {
                 components.healthReports.sendReportIfDue(sender);
                 components.outbox.runAfterPendingSync(() -> answerPing(sender, ping));
@@ -204,6 +207,7 @@ final class Dispatcher {
                 components.admission.onPong();
                 components.healthReports.sendReportIfDue(sender);
             }
+            case ResponseReport report -> components.responseQueries.onReport(report);
             case HealthReport report -> components.healthReports.onReport(sender.nodeId(), report);
             case DiskReport report -> components.diskSpaceGuard.onReport(sender.nodeId(), report);
             case Backoff backoff -> components.peers.onBackoff(sender.nodeId(), backoff);

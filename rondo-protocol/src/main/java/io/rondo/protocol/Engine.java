@@ -29,6 +29,7 @@ import io.rondo.protocol.ring.RangeStatus;
 import io.rondo.protocol.ring.Topology;
 import io.rondo.protocol.row.Span;
 import io.rondo.protocol.runtime.Address;
+import io.rondo.protocol.runtime.ResponseQueries;
 import io.rondo.protocol.state.RangeState;
 import io.rondo.protocol.state.ScrubCursor;
 import java.util.List;
@@ -183,6 +184,10 @@ public final class Engine implements Database {
 
     public ArchiveSource getArchiveSource() {
         return components.archiveSource;
+    }
+
+    public ResponseQueries getResponseQueries() {
+        return components.responseQueries;
     }
 
     public VoteHold getVoteHold() {

@@ -66,12 +66,14 @@ public final class RequestProcessor {
                 new ResendGuard(
                         clock,
                         new CoordinatorId(localOrigin.nodeId(), localOrigin.incarnation()),
+                        host.database()::tryFetchResponseStatus,
                         cluster::fetchResponseStatus),
                 new ResponseTracker(clock),
                 new PreparationTracker(),
                 new AtomicLongArray(Failure.values().length),
                 accessControl,
                 host.defectListener());
+        host.database().setResponseStatusSource(environment.resendGuard()::answerQuery);
         schemaCommands = new SchemaCommands(environment);
         roleCommands = accessControl == null ? null : new RoleCommands(environment, accessControl, schemaCommands);
         pipeline = new RequestPipeline(environment, schemaCommands, roleCommands);

@@ -78,7 +78,7 @@ final class CheckedSubmission implements Callback<byte[]> {
             detectConcurrency(hint);
         }
         if (write.hasConditions() && frame.has(DriverTrait.REUSES_STREAM_IDS)) {
-            earlyReplies = frame.guard.earlyWinnerQueries.sendQueries(getToken(), frame);
+            earlyReplies = frame.guard.earlyWinnerQueries.sendQueries(frame);
         }
         waivedSuspicions = getInitialWaivers();
         readsDeletedRows = hint != null || frame.retry != null;
@@ -132,10 +132,6 @@ final class CheckedSubmission implements Callback<byte[]> {
                 | LATE_AND_OVERTAKEN.getMaskIf(isLastAttempt);
     }
 
-    private long getToken() {
-        return write.getCommand().getTokens()[0];
-    }
-
     /** Whether the write is a batch that may be speculative, and that its driver would retry even if it has abandoned it. */
     private boolean mayBeAbandonedBatch() {
         return frame.has(DriverTrait.RETRIES_ABANDONED_BATCH)
@@ -178,7 +174,7 @@ final class CheckedSubmission implements Callback<byte[]> {
                 frame.record.setState(State.NOT_APPLIED);
                 if (!failed.winner().coordinator().equals(frame.guard.localId)) {
                     frame.guard.earlyWinnerQueries.recordLoss(
-                            getToken(), failed.winner().coordinator(), frame.arrivalMicros);
+                            frame.token, failed.winner().coordinator(), frame.arrivalMicros);
                 }
                 new FailedCondition(frame, failed, callback).report(earlyReplies);
             }
@@ -246,7 +242,7 @@ final class CheckedSubmission implements Callback<byte[]> {
         }
         // For an old entry, a witness can only save the challenge, which is not worth a timeout.
         if (!isRecent && frame.guard.witnesses.isUnreachable(entry.coordinator())) {
-            var _ = frame.guard.witnesses.fetchStatus(witnesses, createQuery(), frame.channel); // It may have returned.
+            var _ = frame.guard.witnesses.fetchStatus(witnesses, createQuery(), frame); // It may have returned.
             resolveSuspicions(finding.suspicions(), finding, witnesses, ResponseStatus.UNREACHABLE);
             return;
         }
@@ -265,8 +261,7 @@ final class CheckedSubmission implements Callback<byte[]> {
         if (isSkipped) {
             action.accept(ResponseStatus.SENT);
         } else {
-            frame.request.continueAfter(
-                    frame.guard.witnesses.fetchStatus(witnesses, createQuery(), frame.channel), action);
+            frame.request.continueAfter(frame.guard.witnesses.fetchStatus(witnesses, createQuery(), frame), action);
         }
     }
 

@@ -39,16 +39,15 @@ final class EarlyWinnerQueries {
 
     /** Null if nothing was asked. */
     @Nullable
-    Replies sendQueries(long token, GuardedWrite frame) {
-        RepeatHints.Hint hint = contendedTokens.findHint(token, frame.arrivalMicros);
+    Replies sendQueries(GuardedWrite frame) {
+        RepeatHints.Hint hint = contendedTokens.findHint(frame.token, frame.arrivalMicros);
         if (hint == null || !tryCountWrite(frame.arrivalMicros)) {
             return null;
         }
         WitnessQuery query = new WitnessQuery.AnyWinner(frame.fingerprint, frame.driverTimestamp);
         Replies replies = new Replies(frame.getNowMicros(), new HashMap<>());
         hint.witnesses()
-                .forEach(witness ->
-                        replies.statuses().put(witness, witnesses.fetchStatus(witness, query, frame.channel)));
+                .forEach(witness -> replies.statuses().put(witness, witnesses.fetchStatus(witness, query, frame)));
         return replies;
     }
 

@@ -40,12 +40,8 @@ record FailedCondition(GuardedWrite frame, Finding.ConditionFailed failure, Call
     }
 
     private void checkWinner() {
-        Witnesses.WinnerCheck check = frame.guard.witnesses.checkWinner(
-                failure.winner().coordinator(),
-                createQuery(),
-                frame.channel,
-                frame.arrivalMicros,
-                frame.getNowMicros());
+        Witnesses.WinnerCheck check =
+                frame.guard.witnesses.checkWinner(failure.winner().coordinator(), createQuery(), frame);
         frame.request.continueAfter(check.status(), status -> resolveStatus(status, check.startMicros()));
     }
 

@@ -38,6 +38,9 @@ public final class GuardedWrite {
     final WitnessTable.WriteRecord record;
     final @Nullable Retry retry;
 
+    /** The first token of the write, once that is bound. */
+    long token;
+
     private final long exactFingerprint;
     final long arrivalMicros;
     private final long arrivalDelayMicros;
@@ -95,6 +98,7 @@ public final class GuardedWrite {
     /** Returns a confirmation for each history of {@code write}, which is itself unconfirmed until its response has arrived. */
     List<Confirmation> registerWrite(CheckableWrite write, WriteIdentity identity) {
         long[] tokens = write.getCommand().getTokens();
+        token = tokens[0];
         return identity.countHistories(tokens) == 1
                 ? List.of(registerToken(tokens[0]))
                 : Arrays.stream(tokens).mapToObj(this::registerToken).toList();

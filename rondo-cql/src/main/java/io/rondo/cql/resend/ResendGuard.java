@@ -28,6 +28,12 @@ public final class ResendGuard {
         REFUSED
     }
 
+    /** Sends a query about a write to {@code token} to the node of {@code origin}. */
+    @FunctionalInterface
+    public interface Transport {
+        CompletableFuture<ResponseStatus> fetchStatus(long token, WriteOrigin origin);
+    }
+
     private record ClosedChannel(ClientChannel channel, long closeMicros) {}
 
     /** A driver resends as soon as it finds a connection closed, which can take as long as its heartbeat. */
@@ -45,14 +51,23 @@ public final class ResendGuard {
     private final AtomicLongArray eventCounts = new AtomicLongArray(Event.values().length);
     private final Queue<ClosedChannel> closedChannels = new ArrayDeque<>();
 
-    /** @param peers sends a query to another node's {@link #findResponseStatus} */
+    /**
+     * @param engines is tried first
+     * @param membership sends a query to another node's {@link #findResponseStatus}, with retries and relays
+     */
     public ResendGuard(
-            Clock clock, CoordinatorId localId, Function<WriteOrigin, CompletableFuture<ResponseStatus>> peers) {
+            Clock clock,
+            CoordinatorId localId,
+            Transport engines,
+            Function<WriteOrigin, CompletableFuture<ResponseStatus>> membership) {
         this.clock = clock;
         this.localId = localId;
-        witnesses = new Witnesses(localId, witnessTable, origin -> {
+        witnesses = new Witnesses(localId, witnessTable, (token, origin) -> {
             countEvent(Event.WITNESS_QUERY);
-            return peers.apply(origin);
+            return engines.fetchStatus(token, origin)
+                    .thenCompose(status -> status == ResponseStatus.UNREACHABLE
+                            ? membership.apply(origin)
+                            : CompletableFuture.completedFuture(status));
         });
         earlyWinnerQueries = new EarlyWinnerQueries(witnesses);
     }
@@ -61,6 +76,15 @@ public final class ResendGuard {
     public @Nullable CompletableFuture<ResponseStatus> findResponseStatus(WriteOrigin origin) {
         WitnessQuery query = WitnessQuery.decode(origin);
         return query == null ? null : witnessTable.awaitStatus(query, null);
+    }
+
+    /** Like {@link #findResponseStatus}, but {@code UNREACHABLE} unless {@code origin} is a query for this process. */
+    public CompletableFuture<ResponseStatus> answerQuery(WriteOrigin origin) {
+        CompletableFuture<ResponseStatus> status =
+                localId.equals(new CoordinatorId(origin.nodeId(), origin.incarnation()))
+                        ? findResponseStatus(origin)
+                        : null;
+        return status != null ? status : CompletableFuture.completedFuture(ResponseStatus.UNREACHABLE);
     }
 
     /** The unacknowledged responses of {@code channel} count as possibly lost from now on. */

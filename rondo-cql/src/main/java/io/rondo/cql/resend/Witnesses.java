@@ -1,14 +1,12 @@
 package io.rondo.cql.resend;
 
 import io.rondo.cql.history.CoordinatorId;
-import io.rondo.protocol.api.WriteOrigin;
 import io.rondo.protocol.api.WriteOrigin.ResponseStatus;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReferenceArray;
-import java.util.function.Function;
 
 /** Sends each {@link WitnessQuery} to its witness. Thread-safe. */
 final class Witnesses {
@@ -32,13 +30,10 @@ final class Witnesses {
     private final Set<CoordinatorId> unreachableWitnesses = ConcurrentHashMap.newKeySet();
     private final CoordinatorId localId;
     private final WitnessTable localTable;
-    private final Function<WriteOrigin, CompletableFuture<ResponseStatus>> peers;
+    private final ResendGuard.Transport peers;
     private final AtomicReferenceArray<WinnerCheck> winnerChecks = new AtomicReferenceArray<>(WINNER_CHECK_COUNT);
 
-    Witnesses(
-            CoordinatorId localId,
-            WitnessTable localTable,
-            Function<WriteOrigin, CompletableFuture<ResponseStatus>> peers) {
+    Witnesses(CoordinatorId localId, WitnessTable localTable, ResendGuard.Transport peers) {
         this.localId = localId;
         this.localTable = localTable;
         this.peers = peers;
@@ -50,10 +45,10 @@ final class Witnesses {
 
     /** The weakest reply of {@code witnesses}, which is not empty. */
     CompletableFuture<ResponseStatus> fetchStatus(
-            List<CoordinatorId> witnesses, WitnessQuery query, ClientChannel channel) {
-        CompletableFuture<ResponseStatus> status = fetchStatus(witnesses.getFirst(), query, channel);
+            List<CoordinatorId> witnesses, WitnessQuery query, GuardedWrite frame) {
+        CompletableFuture<ResponseStatus> status = fetchStatus(witnesses.getFirst(), query, frame);
         for (int index = 1; index < witnesses.size(); index++) {
-            status = status.thenCombine(fetchStatus(witnesses.get(index), query, channel), Witnesses::getWeaker);
+            status = status.thenCombine(fetchStatus(witnesses.get(index), query, frame), Witnesses::getWeaker);
         }
         return status;
     }
@@ -63,15 +58,10 @@ final class Witnesses {
         return unreachableWitnesses.contains(witness);
     }
 
-    WinnerCheck checkWinner(
-            CoordinatorId witness,
-            WitnessQuery.Winner query,
-            ClientChannel channel,
-            long arrivalMicros,
-            long nowMicros) {
+    WinnerCheck checkWinner(CoordinatorId witness, WitnessQuery.Winner query, GuardedWrite frame) {
         WinnerCheck check = winnerChecks.get(getIndex(query));
-        if (check == null || !check.query().equals(query) || check.isOutdated(arrivalMicros)) {
-            check = new WinnerCheck(query, nowMicros, fetchStatus(witness, query, channel));
+        if (check == null || !check.query().equals(query) || check.isOutdated(frame.arrivalMicros)) {
+            check = new WinnerCheck(query, frame.getNowMicros(), fetchStatus(witness, query, frame));
             // A local reply depends on the connection that asks.
             if (!witness.equals(localId)) {
                 winnerChecks.set(getIndex(query), check);
@@ -86,11 +76,11 @@ final class Witnesses {
                 getIndex(query), new WinnerCheck(query, 0, CompletableFuture.completedFuture(ResponseStatus.RECEIVED)));
     }
 
-    CompletableFuture<ResponseStatus> fetchStatus(CoordinatorId witness, WitnessQuery query, ClientChannel channel) {
+    CompletableFuture<ResponseStatus> fetchStatus(CoordinatorId witness, WitnessQuery query, GuardedWrite frame) {
         if (witness.equals(localId)) {
-            return localTable.awaitStatus(query, channel);
+            return localTable.awaitStatus(query, frame.channel);
         }
-        return peers.apply(query.encode(witness)).thenApply(status -> {
+        return peers.fetchStatus(frame.token, query.encode(witness)).thenApply(status -> {
             var _ = status == ResponseStatus.UNREACHABLE
                     ? unreachableWitnesses.add(witness)
                     : unreachableWitnesses.remove(witness);

@@ -54,8 +54,11 @@ record TestDriver(long timestamp) {
     }
 
     CopyProtection createProtection(Execution execution) {
-        ResendGuard guard =
-                new ResendGuard(execution.getClock(), new CoordinatorId(1, 1), _ -> new CompletableFuture<>());
+        ResendGuard guard = new ResendGuard(
+                execution.getClock(),
+                new CoordinatorId(1, 1),
+                (_, _) -> new CompletableFuture<>(),
+                _ -> new CompletableFuture<>());
         ClientChannel channel = new ClientChannel(new Driver(DriverFamily.NODE_JS, "client", "host"));
         return new GuardedWrite(guard, channel, new Request(execution), timestamp)::submit;
     }

@@ -4,7 +4,7 @@ import io.rondo.protocol.bytes.ByteWriter;
 import io.rondo.protocol.txn.TxnId;
 
 /** An immutable message between two engines. The nested interfaces say how it is routed and sent. */
-public sealed interface Message permits Message.ForTokens, Message.ForRange, Message.Reply, Ping {
+public sealed interface Message permits Message.ForTokens, Message.ForRange, Message.Reply, Ping, ResponseQuery {
     void writeTo(ByteWriter buffer);
 
     /** The topology epoch that the receiver must know before it handles this message. */
@@ -76,6 +76,7 @@ public sealed interface Message permits Message.ForTokens, Message.ForRange, Mes
                     Refusal,
                     RepairRefusal,
                     RepairReply,
+                    ResponseReport,
                     Rows,
                     RowsTooLarge,
                     ScrubReply,

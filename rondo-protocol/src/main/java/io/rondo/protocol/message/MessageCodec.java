@@ -64,7 +64,9 @@ public final class MessageCodec {
             new Type(DelegatedRead.class, DelegatedRead::readFrom),
             new Type(RepairRefusal.class, RepairRefusal::readFrom),
             new Type(DiskReport.class, DiskReport::readFrom),
-            new Type(Archived.class, Archived::readFrom));
+            new Type(Archived.class, Archived::readFrom),
+            new Type(ResponseQuery.class, ResponseQuery::readFrom),
+            new Type(ResponseReport.class, ResponseReport::readFrom));
 
     private static final ClassValue<Integer> TYPE_INDEXES = new ClassValue<>() {
         @Override

@@ -10,6 +10,7 @@ public record MessageRouter(Ranges ranges, int loopCount) {
             case Probe probe -> selectOwner(ranges.getRange(probe.firstToken()));
             case Message.ForTokens forTokens -> selectOwners(forTokens.tokens());
             case Message.ForRange forRange -> selectOwner(forRange.range());
+            case ResponseQuery query -> selectOwner(query.range());
             case Ping ping -> selectOwner(ping.range());
             case Message.Reply _ -> 1;
         };

@@ -9,11 +9,18 @@ import io.rondo.protocol.api.Command;
 import io.rondo.protocol.api.DeadlineDatabase;
 import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.api.ReadResult;
+import io.rondo.protocol.api.WriteOrigin;
+import io.rondo.protocol.api.WriteOrigin.ResponseStatus;
 import io.rondo.protocol.row.Span;
+import io.rondo.protocol.runtime.ResponseQueries;
+import io.rondo.server.loop.Loop;
 import io.rondo.server.loop.LoopRuntime;
 import io.rondo.server.metrics.LoopMetrics;
 import io.rondo.server.metrics.RequestKind;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +43,8 @@ public final class RoutingDatabase implements DeadlineDatabase {
     private final ResultsInTransit resultsInTransit =
             new ResultsInTransit(Runtime.getRuntime().maxMemory() / 16);
     private volatile @Nullable Routes routes;
+    private volatile Function<WriteOrigin, CompletableFuture<ResponseStatus>> responseStatusSource =
+            _ -> CompletableFuture.completedFuture(ResponseStatus.UNREACHABLE);
 
     /**
      * @param metrics one element for each loop
@@ -55,6 +64,14 @@ public final class RoutingDatabase implements DeadlineDatabase {
                         .mapToObj(index -> new RoutedRequest.Route(
                                 runtime, engines.getLoop(index), metrics.get(index), resultsInTransit))
                         .toList());
+        for (int index = 0; index < metrics.size(); index++) {
+            Loop loop = engines.getLoop(index);
+            ResponseQueries queries = engines.getEngine(index).getResponseQueries();
+            loop.execute(() -> queries.setSource((origin, callback) -> {
+                CompletableFuture<ResponseStatus> status = responseStatusSource.apply(origin);
+                var _ = status.isDone() ? status.thenAccept(callback) : status.thenAcceptAsync(callback, loop);
+            }));
+        }
     }
 
     @Override
@@ -118,6 +135,26 @@ public final class RoutingDatabase implements DeadlineDatabase {
                 getEngine(homeToken).read(spans, requestDeadlineMicros, this);
             }
         }.send();
+    }
+
+    @Override
+    public void setResponseStatusSource(Function<WriteOrigin, CompletableFuture<ResponseStatus>> source) {
+        responseStatusSource = source;
+    }
+
+    @Override
+    public CompletableFuture<ResponseStatus> tryFetchResponseStatus(long token, WriteOrigin origin) {
+        Routes current = routes;
+        if (current == null) {
+            return CompletableFuture.completedFuture(ResponseStatus.UNREACHABLE);
+        }
+        CompletableFuture<ResponseStatus> status = new CompletableFuture<>();
+        Loop loop = current.getRoute(token).loop();
+        Loop callbackLoop = Objects.requireNonNullElse(runtime.findCurrentLoop(), loop);
+        loop.execute(() -> getEngine(token)
+                .getResponseQueries()
+                .fetchStatus(token, origin, result -> callbackLoop.execute(() -> status.complete(result))));
+        return status;
     }
 
     private Engine getEngine(long token) {
