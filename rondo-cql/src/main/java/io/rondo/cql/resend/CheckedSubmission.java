@@ -280,7 +280,10 @@ final class CheckedSubmission implements Callback<byte[]> {
     private void resolveDuplicate(Finding.Suspected finding, ResponseStatus status) {
         // Two processes without a client ID can update a busy counter in the same microsecond. No driver speculates on
         // a counter.
-        if (write.updatesCounter() && !finding.isEntryLast() && status.isSent() && !frame.isStalled()) {
+        boolean mayBeOtherUpdate =
+                write.updatesCounter() && !finding.isEntryLast() && status.isSent() && !frame.isStalled();
+        // A new write can be taken for the retry of a challenged one, and then matches the copies of that one.
+        if (mayBeOtherUpdate || frame.getChallengedFingerprint() != WriteIdentity.NO_FINGERPRINT) {
             frame.challengeFirstAttempt(finding);
         } else {
             frame.refuseDuplicate();

@@ -125,9 +125,10 @@ final class RetryPermits {
             if (permit.channel().preparationCount.get() - permit.minPreparationCount() >= 0
                     && (driverTimestamp == permit.driverTimestamp()
                             || !isLower(driverTimestamp, permit.minRenewedTimestamp()))) {
-                match = slot;
-                if (!slot.isUsed) {
-                    break;
+                if (match == null
+                        || match.isUsed
+                        || (!slot.isUsed && isCloserMatch(permit, match.permit, driverTimestamp))) {
+                    match = slot;
                 }
             }
         }
@@ -138,6 +139,11 @@ final class RetryPermits {
         int challengeCount = match.isUsed ? 1 : permit.challengeCount();
         match.isUsed = true;
         return new Retry(true, driverTimestamp - permit.driverTimestamp(), permit.state(), challengeCount);
+    }
+
+    /** The oldest unused permit matches, unless a newer one has exactly the timestamp of the write. */
+    private static boolean isCloserMatch(Permit newer, Permit older, long driverTimestamp) {
+        return newer.driverTimestamp() == driverTimestamp && older.driverTimestamp() != driverTimestamp;
     }
 
     private static boolean isLower(long timestamp, long otherTimestamp) {

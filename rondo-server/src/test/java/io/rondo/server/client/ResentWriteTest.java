@@ -192,7 +192,8 @@ class ResentWriteTest {
         assertThat(stalled.call(createBatch(id, 3000))).isInstanceOf(Result.class);
 
         assertThat(healthy.call(createBatch(prepareStatement(healthy, append), 4000)))
-                .isInstanceOf(WriteTimeout.class);
+                .as("an error that a resend does not retry")
+                .isInstanceOf(ReadTimeout.class);
     }
 
     @Test
