@@ -52,6 +52,9 @@ final class SimulateCommand implements Callable<Integer> {
             description = "Send frames from models of the four stock drivers, and break their connections.")
     private boolean hasDrivers;
 
+    @Option(names = "--indexes", description = "Build and query secondary indexes among the faults. Implies --drivers.")
+    private boolean hasIndexes;
+
     @Option(names = "--trace", description = "Print every message, fault and decision of one --seed.")
     private boolean isTracing;
 
@@ -66,7 +69,7 @@ final class SimulateCommand implements Callable<Integer> {
         if ((seedCount != null && seedCount < 1) || threadCount < 1 || maxFailureCount < 1) {
             throw new ParameterException(spec.commandLine(), "--seeds, --threads and --max-failures must be positive");
         }
-        if (hasDrivers && (hasCql || hasClockSteps || hasArchive)) {
+        if ((hasDrivers || hasIndexes) && (hasCql || hasClockSteps || hasArchive)) {
             throw new ParameterException(spec.commandLine(), "--drivers excludes --cql, --clock-steps and --archive");
         }
         if (seed != null && seedCount == null) {
@@ -78,12 +81,19 @@ final class SimulateCommand implements Callable<Integer> {
         return runCampaign(seed == null ? 1 : seed, seedCount == null ? MIN_SEEDS_FOR_COVERAGE : seedCount);
     }
 
+    private Simulation.Mode createMode() {
+        return new Simulation.Mode(
+                hasRingChanges || hasClockSteps,
+                hasCql,
+                hasClockSteps,
+                hasArchive,
+                hasDrivers || hasIndexes,
+                hasIndexes);
+    }
+
     private int replaySeed(long replayedSeed) {
         PrintWriter output = spec.commandLine().getOut();
-        Simulation.Result result = Simulation.runSeed(
-                replayedSeed,
-                new Simulation.Mode(hasRingChanges || hasClockSteps, hasCql, hasClockSteps, hasArchive, hasDrivers),
-                isTracing ? output::println : null);
+        Simulation.Result result = Simulation.runSeed(replayedSeed, createMode(), isTracing ? output::println : null);
         Violation violation = result.violation();
         if (violation != null) {
             violation.printStackTrace(output);
@@ -101,12 +111,7 @@ final class SimulateCommand implements Callable<Integer> {
     private int runCampaign(long firstSeed, long count) {
         PrintWriter output = spec.commandLine().getOut();
         long startNanos = System.nanoTime();
-        Campaign campaign = Campaign.run(
-                firstSeed,
-                count,
-                new Simulation.Mode(hasRingChanges || hasClockSteps, hasCql, hasClockSteps, hasArchive, hasDrivers),
-                threadCount,
-                maxFailureCount);
+        Campaign campaign = Campaign.run(firstSeed, count, createMode(), threadCount, maxFailureCount);
         campaign.getEventCounts().forEach((name, eventCount) -> output.printf("%-32s %,15d%n", name, eventCount));
         campaign.getViolationsBySeed()
                 .forEach((failedSeed, violation) -> output.printf("seed %d: %s%n", failedSeed, violation.getMessage()));

@@ -39,15 +39,25 @@ public final class Simulation {
      * @param hasClockSteps with {@code hasRingChanges}: an uncounted outage before the faults, and steps of cluster time among them
      * @param hasArchive a {@link SimulatedArchive} that runs during the faults
      * @param hasDrivers the {@link DriverWorkload}, in place of any other. It always runs membership.
+     * @param hasIndexes with {@code hasDrivers}: also indexes, which are built among the faults
      */
     public record Mode(
-            boolean hasRingChanges, boolean hasCql, boolean hasClockSteps, boolean hasArchive, boolean hasDrivers) {
+            boolean hasRingChanges,
+            boolean hasCql,
+            boolean hasClockSteps,
+            boolean hasArchive,
+            boolean hasDrivers,
+            boolean hasIndexes) {
+        public static Mode ofIndexes(boolean hasRingChanges) {
+            return new Mode(hasRingChanges, false, false, false, true, true);
+        }
+
         public static Mode ofDrivers(boolean hasRingChanges) {
-            return new Mode(hasRingChanges, false, false, false, true);
+            return new Mode(hasRingChanges, false, false, false, true, false);
         }
 
         public Mode(boolean hasRingChanges, boolean hasCql, boolean hasClockSteps, boolean hasArchive) {
-            this(hasRingChanges, hasCql, hasClockSteps, hasArchive, false);
+            this(hasRingChanges, hasCql, hasClockSteps, hasArchive, false, false);
         }
 
         public Mode(boolean hasRingChanges, boolean hasCql, boolean hasClockSteps) {
@@ -104,7 +114,9 @@ public final class Simulation {
         this.cluster = new Cluster(environment, controlPlane, checker);
         this.clients = new Clients(cluster, new History());
         this.cql = mode.hasCql() ? new CqlWorkload(cluster, mode.hasRingChanges()) : null;
-        this.drivers = mode.hasDrivers() ? new DriverWorkload(cluster, (MembershipRing) controlPlane) : null;
+        this.drivers = mode.hasDrivers()
+                ? new DriverWorkload(cluster, (MembershipRing) controlPlane, mode.hasIndexes())
+                : null;
         this.archive = mode.hasArchive() ? new SimulatedArchive(cluster, checker) : null;
         this.finalChecks = new FinalChecks(cluster, clients, checker);
     }

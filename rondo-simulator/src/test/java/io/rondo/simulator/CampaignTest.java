@@ -65,6 +65,12 @@ class CampaignTest {
     }
 
     @Test
+    void indexesAgreeWithTheirRows() {
+        assertSuccess(
+                Campaign.run(1, Long.getLong("rondo.seeds", 12), Simulation.Mode.ofIndexes(true), THREAD_COUNT, 1));
+    }
+
+    @Test
     void clockStepsShortenNoTtl() {
         assertThat(Campaign.run(
                                 1,

@@ -1,24 +1,14 @@
 package io.rondo.cql.index;
 
 import io.rondo.cql.StoredValue;
-import io.rondo.cql.command.Fingerprint;
-import io.rondo.cql.command.Mutation;
-import io.rondo.cql.command.Operation;
-import io.rondo.cql.command.ReadCommand;
-import io.rondo.cql.command.RowTarget;
-import io.rondo.cql.command.WriteCommand;
-import io.rondo.cql.command.WriteProgram;
 import io.rondo.cql.row.Partition;
-import io.rondo.cql.row.Slice;
 import io.rondo.cql.row.StoredRow;
 import io.rondo.cql.schema.Index;
-import io.rondo.protocol.api.Command;
 import io.rondo.protocol.api.Database;
 import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.api.ReadResult;
 import io.rondo.protocol.bytes.ByteReader;
 import io.rondo.protocol.bytes.ByteWriter;
-import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Row;
 import io.rondo.protocol.row.Span;
 import java.util.List;
@@ -38,7 +28,9 @@ public record BuildProgress(byte @Nullable [] pagingState, long rowCount) {
 
     public static CompletableFuture<BuildProgress> load(Database database, Index index) {
         CompletableFuture<ReadResult> read = new CompletableFuture<>();
-        database.read(List.of(Span.ofKey(getKey(index))), StoredValue.createCallback(read, Failure.TIMEOUT));
+        database.read(
+                List.of(Span.ofKey(ControlRows.getKey(getPartition(index)))),
+                StoredValue.createCallback(read, Failure.TIMEOUT));
         return read.thenApply(result -> result.pages().getFirst().rows().stream()
                 .findAny()
                 .map(BuildProgress::decode)
@@ -46,34 +38,19 @@ public record BuildProgress(byte @Nullable [] pagingState, long rowCount) {
     }
 
     public CompletableFuture<?> store(Database database, Index index) {
-        byte[] key = getKey(index);
         byte[] value = new ByteWriter()
                 .writeNullableBytes(pagingState)
                 .writeVarint(rowCount)
                 .toArray();
-        int[] noColumnIds = {};
-        WriteProgram program = new WriteProgram(
-                List.of(new RowTarget(key, noColumnIds, false)),
-                List.of(),
-                List.of(new Mutation.Update(0, 0, List.of(Operation.ofCell(0, value)))),
-                noColumnIds,
-                false,
-                ReadCommand.EMPTY,
-                null,
-                null,
-                null,
-                null);
         CompletableFuture<byte[]> write = new CompletableFuture<>();
         database.submit(
-                WriteCommand.create(
-                        new long[] {Keys.getToken(key)}, null, Fingerprint.NONE, program, Command.ANY_SCHEMA_VERSION),
+                ControlRows.createWrite(getPartition(index), value, 0),
                 StoredValue.createCallback(write, Failure.TIMEOUT));
         return write;
     }
 
-    /** It is that of a static row, and so differs from the key of every entry. */
-    private static byte[] getKey(Index index) {
-        return Partition.create(index.id(), PARTITION_KEY).getKey(Slice.STATIC_ROW.start());
+    private static Partition getPartition(Index index) {
+        return Partition.create(index.id(), PARTITION_KEY);
     }
 
     private static BuildProgress decode(Row row) {

@@ -8,37 +8,35 @@ import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Collection;
 import java.util.List;
-import java.util.SortedSet;
+import java.util.NavigableSet;
 import java.util.TreeSet;
 
 /**
  * What a command declares for the maintenance of indexes.
  *
- * @param keys the rows and unique entries to read. A key that is only a token declares that token, for entries that are written blindly.
+ * @param keys the keys to read: table rows, unique entries, and the {@link InsertHold} of each value whose entries it may write
+ * @param obeysHolds whether a hold makes the command change nothing
  */
-record Declaration(List<byte[]> keys) {
-    /** The key to declare in order to write or delete the entry at {@code entryKey}. */
-    static byte[] getDeclaredKey(IndexLayout layout, byte[] entryKey) {
-        return layout.getIndex().isUnique() ? entryKey : Keys.getTokenStart(Keys.getToken(entryKey));
-    }
-
-    static boolean isToken(byte[] key) {
-        return key.length == Keys.TOKEN_LENGTH;
+record Declaration(List<byte[]> keys, boolean obeysHolds) {
+    /** The keys to declare in order to write or delete the entry at {@code entryKey}. */
+    static List<byte[]> listKeys(IndexLayout layout, byte[] entryKey) {
+        byte[] holdKey = InsertHold.getKey(entryKey);
+        return layout.getIndex().isUnique() ? List.of(holdKey, entryKey) : List.of(holdKey);
     }
 
     static Declaration read(ByteReader reader) {
-        return new Declaration(reader.readList(ByteReader::readBytes));
+        return new Declaration(reader.readList(ByteReader::readBytes), reader.readBoolean());
     }
 
     void write(ByteWriter writer) {
-        writer.writeByteArrays(keys);
+        writer.writeByteArrays(keys).writeBoolean(obeysHolds);
     }
 
     Declaration withKeys(Collection<byte[]> otherKeys) {
-        SortedSet<byte[]> allKeys = new TreeSet<>(Keys.ORDER);
+        NavigableSet<byte[]> allKeys = new TreeSet<>(Keys.ORDER);
         allKeys.addAll(keys);
         allKeys.addAll(otherKeys);
-        return new Declaration(List.copyOf(allKeys));
+        return new Declaration(List.copyOf(allKeys), obeysHolds);
     }
 
     /** {@code firstTokens}, followed by the other tokens of this declaration. */
@@ -49,6 +47,6 @@ record Declaration(List<byte[]> keys) {
     }
 
     List<Span> createSpans() {
-        return keys.stream().filter(key -> !isToken(key)).map(Span::ofKey).toList();
+        return keys.stream().map(Span::ofKey).toList();
     }
 }

@@ -4,11 +4,9 @@ import io.rondo.cql.row.StoredRow;
 import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Row;
 import io.rondo.protocol.row.Write;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
 import java.util.List;
-import java.util.SortedSet;
+import java.util.NavigableSet;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -18,21 +16,26 @@ final class EntryEditor {
     private static final int ENTRY_STEPS = 40;
 
     private final WriteBuffer buffer;
-    private final LongSet tokens;
-    private final long timestampMicros;
-    private final SortedSet<byte[]> neededKeys = new TreeSet<>(Keys.ORDER);
-    private boolean isComplete = true;
 
-    /** @param tokens those of the command */
-    EntryEditor(WriteBuffer buffer, long[] tokens, long timestampMicros) {
+    private final long timestampMicros;
+    private final NavigableSet<byte[]> neededKeys = new TreeSet<>(Keys.ORDER);
+    private boolean isComplete = true;
+    private boolean hasMetHold;
+
+    EntryEditor(WriteBuffer buffer, long timestampMicros) {
         this.buffer = buffer;
-        this.tokens = new LongOpenHashSet(tokens);
+
         this.timestampMicros = timestampMicros;
     }
 
     /** False if the command has not declared one of {@link #getNeededKeys}. Its writes must then be discarded. */
     boolean isComplete() {
         return isComplete;
+    }
+
+    /** Whether an entry has been written in spite of an {@link InsertHold}. */
+    boolean hasMetHold() {
+        return hasMetHold;
     }
 
     List<byte[]> getNeededKeys() {
@@ -53,11 +56,13 @@ final class EntryEditor {
 
     /** Writes {@code entry} and returns null, or returns the key of another row that has the same unique value. */
     byte @Nullable [] putEntry(IndexLayout layout, Entry entry) {
-        if (!requireKey(Declaration.getDeclaredKey(layout, entry.key()))) {
+        List<byte[]> keys = Declaration.listKeys(layout, entry.key());
+        if (!requireKeys(keys)) {
             return null;
         }
+        hasMetHold |= isLive(buffer.get(keys.getFirst()));
         byte[] ownerKey = layout.getIndex().isUnique() ? findOwnerKey(layout, entry.key()) : null;
-        if (ownerKey != null && !Arrays.equals(ownerKey, entry.rowKey()) && requireKey(ownerKey)) {
+        if (ownerKey != null && !Arrays.equals(ownerKey, entry.rowKey()) && requireKeys(List.of(ownerKey))) {
             Entry ownerEntry = createEntry(layout, ownerKey, buffer.get(ownerKey));
             if (ownerEntry != null && ownerEntry.hasKey(entry.key())) {
                 return ownerKey;
@@ -70,7 +75,7 @@ final class EntryEditor {
     /** Deletes an entry whose row no longer has its value, or returns false if the command has not declared it. */
     boolean tryDeleteEntry(IndexLayout layout, EntryReference reference) {
         byte[] entryKey = reference.entryKey();
-        if (!isDeclared(Declaration.getDeclaredKey(layout, entryKey))) {
+        if (!areDeclared(Declaration.listKeys(layout, entryKey))) {
             return false;
         }
         if (!layout.getIndex().isUnique() || Arrays.equals(findOwnerKey(layout, entryKey), reference.rowKey())) {
@@ -82,21 +87,23 @@ final class EntryEditor {
     /** The key of the row that the unique entry at {@code entryKey} refers to, or null if it is absent or has expired. */
     private byte @Nullable [] findOwnerKey(IndexLayout layout, byte[] entryKey) {
         byte[] value = buffer.get(entryKey);
-        return value != null
-                        && StoredRow.decode(value, timestampMicros, buffer.getClockGaps())
-                                .isLive()
-                ? layout.findRowKey(new Row(entryKey, value))
-                : null;
+        return value != null && isLive(value) ? layout.findRowKey(new Row(entryKey, value)) : null;
     }
 
-    private boolean requireKey(byte[] key) {
-        neededKeys.add(key);
-        boolean isDeclared = isDeclared(key);
-        isComplete &= isDeclared;
-        return isDeclared;
+    private boolean isLive(byte @Nullable [] encodedRow) {
+        return encodedRow != null
+                && StoredRow.decode(encodedRow, timestampMicros, buffer.getClockGaps())
+                        .isLive();
     }
 
-    private boolean isDeclared(byte[] key) {
-        return Declaration.isToken(key) ? tokens.contains(Keys.getToken(key)) : buffer.isKnown(key);
+    private boolean requireKeys(List<byte[]> keys) {
+        neededKeys.addAll(keys);
+        boolean areDeclared = areDeclared(keys);
+        isComplete &= areDeclared;
+        return areDeclared;
+    }
+
+    private boolean areDeclared(List<byte[]> keys) {
+        return keys.stream().allMatch(buffer::isKnown);
     }
 }

@@ -4,15 +4,16 @@ import static io.rondo.cql.CqlException.invalid;
 import static java.util.Objects.requireNonNull;
 
 import io.rondo.cql.row.Limits;
+import io.rondo.protocol.row.Keys;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.SortedSet;
+import java.util.NavigableSet;
 
 /** Adds to the buffered writes of a command those of the entries of its rows. */
 final class IndexUpdate {
     /** The distinct indexed values of one request, and the former owners of its unique values. */
-    static final int MAX_DECLARED_KEYS = 2 * Limits.MAX_REQUEST_PARTITIONS;
+    static final int MAX_INDEX_TOKENS = 2 * Limits.MAX_REQUEST_PARTITIONS;
 
     /** Bounds the result. Further stale entries remain until a query or the sweep of the index finds them. */
     private static final int MAX_STALE_BYTES = 4 << 20;
@@ -30,7 +31,7 @@ final class IndexUpdate {
 
     /** Throws a {@link CqlException} if the writes violate a unique index or a limit. */
     void updateEntries(List<IndexLayout> layouts) {
-        SortedSet<byte[]> changedKeys = buffer.collectChangedKeys();
+        NavigableSet<byte[]> changedKeys = buffer.collectChangedKeys();
         for (IndexLayout layout : layouts) {
             // All deletions come first, so that a unique value can move between the rows of the request.
             List<Entry> newEntries = new ArrayList<>();
@@ -43,8 +44,11 @@ final class IndexUpdate {
         }
         Limits.check(
                 "number of indexed values that the request writes",
-                editor.getNeededKeys().size(),
-                MAX_DECLARED_KEYS);
+                editor.getNeededKeys().stream()
+                        .mapToLong(Keys::getToken)
+                        .distinct()
+                        .count(),
+                MAX_INDEX_TOKENS);
     }
 
     /** Those that the writes have made obsolete, and that the command could not delete. */

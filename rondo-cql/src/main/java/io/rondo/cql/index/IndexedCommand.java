@@ -68,7 +68,7 @@ final class IndexedCommand implements Command {
         WriteBuffer buffer = new WriteBuffer(workspace, null);
         indexReads.forEach(buffer::scan);
         byte[] result = write.execute(buffer, timestampMicros);
-        EntryEditor editor = new EntryEditor(buffer, tokens, timestampMicros);
+        EntryEditor editor = new EntryEditor(buffer, timestampMicros);
         IndexUpdate update = new IndexUpdate(buffer, editor);
         try {
             update.updateEntries(layouts);
@@ -82,7 +82,7 @@ final class IndexedCommand implements Command {
                     timestampMicros,
                     "The index entries cannot be computed from the stored values; nothing was applied");
         }
-        if (!editor.isComplete()) {
+        if (!editor.isComplete() || (editor.hasMetHold() && declaration.obeysHolds())) {
             return Submission.encodeNeededKeys(editor.getNeededKeys());
         }
         buffer.flush();

@@ -21,8 +21,8 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Set;
-import java.util.SortedSet;
 import java.util.TreeSet;
 
 /** The indexes that one {@link WriteProgram} can affect. It predicts the entries of the program, and submits its commands with them. */
@@ -32,7 +32,7 @@ public final class IndexedWrite implements WriteInterceptor {
 
     private final Execution execution;
     private final Set<IndexLayout> layouts = new LinkedHashSet<>();
-    private final SortedSet<byte[]> entryKeys = new TreeSet<>(Keys.ORDER);
+    private final NavigableSet<byte[]> entryKeys = new TreeSet<>(Keys.ORDER);
     private final List<byte[]> deletedRowKeys = new ArrayList<>(0);
     private final List<Span> deletedSlices = new ArrayList<>(0);
 
@@ -73,7 +73,7 @@ public final class IndexedWrite implements WriteInterceptor {
         Submission.submit(
                 (declaration, next) -> checkSizeAndSubmit(
                         sink, write, new IndexedCommand(write, layoutList, declaration, limitedSlices), next),
-                new Declaration(deletedRowKeys).withKeys(entryKeys),
+                new Declaration(deletedRowKeys, true).withKeys(entryKeys),
                 new Callback<>() {
                     @Override
                     public void onSuccess(ByteReader result) {
@@ -155,9 +155,8 @@ public final class IndexedWrite implements WriteInterceptor {
 
     /** Above the limit, the command reports the keys that it really needs. */
     private void addValue(IndexLayout layout, byte[] value) {
-        if (entryKeys.size() < IndexUpdate.MAX_DECLARED_KEYS) {
-            entryKeys.add(
-                    Declaration.getDeclaredKey(layout, layout.getEntryKey(layout.getPartition(value), new byte[0])));
+        if (entryKeys.size() < 2 * IndexUpdate.MAX_INDEX_TOKENS) {
+            entryKeys.addAll(Declaration.listKeys(layout, layout.getEntryKey(layout.getPartition(value), new byte[0])));
         }
     }
 }

@@ -38,8 +38,8 @@ public final class RepairCommand implements Command {
         this.declaration = declaration;
         this.schemaVersion = schemaVersion;
         Declaration complete = declaration.withKeys(references.stream()
-                .flatMap(reference ->
-                        Stream.of(Declaration.getDeclaredKey(layout, reference.entryKey()), reference.rowKey()))
+                .flatMap(reference -> Stream.concat(
+                        Declaration.listKeys(layout, reference.entryKey()).stream(), Stream.of(reference.rowKey())))
                 .toList());
         tokens = complete.extendTokens();
         reads = complete.createSpans();
@@ -62,7 +62,7 @@ public final class RepairCommand implements Command {
                 Submission.submit(
                         (declaration, callback) ->
                                 sink.submit(new RepairCommand(layout, batch, declaration, schemaVersion), callback),
-                        new Declaration(List.of()),
+                        new Declaration(List.of(), false),
                         StoredValue.createCallback(result, Failure.TIMEOUT));
                 return result.thenAccept(reader -> duplicates.addAll(reader.readList(Duplicate::read)));
             });
@@ -91,7 +91,7 @@ public final class RepairCommand implements Command {
     public byte[] execute(Workspace workspace, long timestampMicros) {
         WriteBuffer buffer = new WriteBuffer(workspace, null);
         reads.forEach(buffer::scan);
-        EntryEditor editor = new EntryEditor(buffer, tokens, timestampMicros);
+        EntryEditor editor = new EntryEditor(buffer, timestampMicros);
         List<Duplicate> duplicates = new ArrayList<>(0);
         try {
             references.forEach(reference -> repairEntry(reference, buffer, editor, duplicates));

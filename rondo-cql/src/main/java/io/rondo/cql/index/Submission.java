@@ -13,7 +13,10 @@ import java.util.function.BiConsumer;
  */
 final class Submission implements Callback<byte[]> {
     /** A computed value needs two attempts, and one more if a unique entry names its former owner. Further ones follow concurrent writes. */
-    private static final int MAX_ATTEMPT_COUNT = 32;
+    private static final int MAX_ATTEMPT_COUNT = 48;
+
+    /** A query needs about five round trips from its {@link InsertHold} to the release, and each attempt takes one. */
+    private static final int MAX_OBEYING_ATTEMPT_COUNT = 16;
 
     private final BiConsumer<Declaration, Callback<byte[]>> submitter;
     private final Declaration declaration;
@@ -56,7 +59,8 @@ final class Submission implements Callback<byte[]> {
         } else if (++attemptCount > MAX_ATTEMPT_COUNT) {
             callback.onFailure(Failure.CONTENTION);
         } else {
-            submitter.accept(declaration.withKeys(neededKeys), this);
+            boolean obeysHolds = declaration.obeysHolds() && attemptCount <= MAX_OBEYING_ATTEMPT_COUNT;
+            submitter.accept(new Declaration(declaration.keys(), obeysHolds).withKeys(neededKeys), this);
         }
     }
 

@@ -11,7 +11,7 @@ import io.rondo.protocol.row.Write;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
-import java.util.SortedSet;
+import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -42,8 +42,8 @@ final class WriteBuffer implements Workspace {
     }
 
     /** The keys that have been written, and those that have been read in a deleted interval. */
-    SortedSet<byte[]> collectChangedKeys() {
-        SortedSet<byte[]> keys = new TreeSet<>(keyWrites.navigableKeySet());
+    NavigableSet<byte[]> collectChangedKeys() {
+        NavigableSet<byte[]> keys = new TreeSet<>(keyWrites.navigableKeySet());
         if (!deletedIntervals.isEmpty()) {
             initialRows.keySet().stream().filter(deletedKeys::contains).forEach(keys::add);
         }

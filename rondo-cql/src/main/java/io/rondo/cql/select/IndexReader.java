@@ -5,6 +5,7 @@ import io.rondo.cql.command.BoundedDatabase;
 import io.rondo.cql.command.InputSizeCheck;
 import io.rondo.cql.index.EntryReference;
 import io.rondo.cql.index.IndexLayout;
+import io.rondo.cql.index.InsertHold;
 import io.rondo.cql.index.RepairCommand;
 import io.rondo.cql.plan.Execution;
 import io.rondo.cql.priority.Costs;
@@ -37,8 +38,8 @@ final class IndexReader implements Callback<ReadResult> {
     private static final int MAX_CHUNK_ENTRY_BYTES = 256 << 10;
     private static final int GROWTH_FACTOR = 4;
 
-    /** After so many snapshots with new entries, a page may end before the first of them. */
-    private static final int MAX_WHOLE_PAGE_ATTEMPTS = 4;
+    /** After so many reads that have met new entries, the query places an {@link InsertHold}. */
+    private static final int MAX_UNHELD_CONFLICT_COUNT = 2;
 
     private static final int MAX_ATTEMPT_COUNT = 64;
 
@@ -56,6 +57,7 @@ final class IndexReader implements Callback<ReadResult> {
     private int maxEntryLimit = MAX_CHUNK_ENTRIES;
     private int entryLimit;
     private int attemptCount;
+    private int conflictCount;
     private boolean hasLargeRows;
 
     /** The row that a unique entry has referred to, and that did not have the value when it was read alone. */
@@ -162,7 +164,7 @@ final class IndexReader implements Callback<ReadResult> {
             completePage(true);
         } else {
             mismatchedRowKey = references.getFirst().rowKey();
-            readEntries();
+            resolveConflict(this::readEntries);
         }
     }
 
@@ -232,17 +234,41 @@ final class IndexReader implements Callback<ReadResult> {
         } else if (rows.getCoveredCount() > 0 && canEndChunk(entries, rows)) {
             consumeChunk(rows, references.get(rows.getCoveredCount() - 1).rowKey());
         } else if (tryStartAttempt()) {
-            readRows(entries);
+            resolveConflict(() -> readRows(entries));
         }
+    }
+
+    /** Runs {@code retry}, or starts again under a hold if that has often been in vain. */
+    private void resolveConflict(Runnable retry) {
+        if (++conflictCount <= MAX_UNHELD_CONFLICT_COUNT) {
+            retry.run();
+            return;
+        }
+        execution.getDatabase().submit(InsertHold.createPlacement(partition), new Callback<>() {
+            @Override
+            public void onSuccess(byte[] result) {
+                readEntries();
+            }
+
+            @Override
+            public void onFailure(Failure failure) {
+                readEntries();
+            }
+        });
+    }
+
+    private void releaseHold() {
+        if (conflictCount > MAX_UNHELD_CONFLICT_COUNT) {
+            execution.getDatabase().submit(InsertHold.createRelease(partition), Callbacks.ignore());
+        }
+        conflictCount = 0;
     }
 
     /** Whether the rows before the first that the snapshot lacks may be used. Otherwise a small result would not be of one instant. */
     private boolean canEndChunk(Page entries, IndexedRows rows) {
-        boolean endsPage = bound.isPaged() && builder.getRowDemand() != Span.UNLIMITED && rows.getMatchCount() > 0;
         return entries.isTruncated()
                 || rows.getByteCount() >= Limits.MAX_REQUEST_BYTES / 2
-                || rows.getMatchCount() >= builder.getRowDemand()
-                || (endsPage && attemptCount >= MAX_WHOLE_PAGE_ATTEMPTS);
+                || rows.getMatchCount() >= builder.getRowDemand();
     }
 
     /** @param lastRowKey null if no entry follows the chunk */
@@ -253,6 +279,7 @@ final class IndexReader implements Callback<ReadResult> {
         if (!isAdded || lastRowKey == null || builder.isFull() || (bound.isPaged() && builder.hasRows())) {
             completePage(isAdded && lastRowKey == null);
         } else {
+            releaseHold();
             startRowKey = Keys.getSuccessor(lastRowKey);
             startChunk();
         }
@@ -269,6 +296,7 @@ final class IndexReader implements Callback<ReadResult> {
     }
 
     private void completePage(boolean isExhausted) {
+        releaseHold();
         execution.complete(builder.build(isExhausted));
         builder.release();
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rondo.cql.CqlException;
 import io.rondo.cql.command.WriteCommand;
+import io.rondo.cql.schema.Table;
 import io.rondo.cql.testing.CheckedDatabase;
 import io.rondo.cql.testing.TestSession;
 import io.rondo.cql.type.Values;
@@ -245,6 +246,19 @@ class IndexTest {
     }
 
     @Test
+    void writerIgnoresTheHoldOfAFailedQueryAfterSomeAttempts() {
+        Table table = session.getSchema().findTable("ks", "players");
+        IndexLayout layout = IndexLayout.of(table, table.findIndex(table.getColumn("guild")));
+        database.execute(InsertHold.createPlacement(layout.getPartition(Values.ofInt(5))));
+        database.getCommands().clear();
+
+        session.run("INSERT INTO players (id, guild) VALUES (1, 5)");
+
+        assertThat(database.getCommands()).hasSize(17);
+        assertThat(session.run("SELECT id FROM players WHERE guild = 5")).containsExactly("1");
+    }
+
+    @Test
     void largeRowsArePagedWithinTheLimitOfASnapshot() {
         session.define("ALTER TABLE players ADD picture blob");
         for (int id = 0; id < 12; id++) {
@@ -284,7 +298,7 @@ class IndexTest {
 
     @Test
     void requestWithTooManyValuesIsRefused() {
-        String inserts = IntStream.rangeClosed(0, IndexUpdate.MAX_DECLARED_KEYS)
+        String inserts = IntStream.rangeClosed(0, IndexUpdate.MAX_INDEX_TOKENS)
                 .mapToObj(item -> "INSERT INTO inventory (player, item) VALUES (1, " + item + ");")
                 .collect(Collectors.joining());
 

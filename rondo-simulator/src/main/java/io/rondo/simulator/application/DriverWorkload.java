@@ -15,14 +15,17 @@ import io.rondo.simulator.driver.DriverRequest;
 import io.rondo.simulator.driver.DriverSession;
 import io.rondo.simulator.driver.SentCopy;
 import io.rondo.simulator.ring.MembershipRing;
+import io.rondo.simulator.server.SimulatedServer;
 import io.rondo.simulator.server.SimulatedServers;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Runs applications through the driver models, first without faults and then with them. The checks use only what clients see. */
 public final class DriverWorkload {
@@ -63,16 +66,18 @@ public final class DriverWorkload {
     private final Set<RowHistory> finishedRows = new HashSet<>();
     private final List<DriverRequest> requests = new ArrayList<>();
     private final Residues residues = new Residues(requests);
+    private final SimulatedServers servers;
+    private final @Nullable IndexWorkload indexes;
     private final int partitionCount;
     private int unfinishedCount;
     private boolean hasTruncatingThread;
 
     /** Call before any process starts. */
-    public DriverWorkload(Cluster cluster, MembershipRing ring) {
+    public DriverWorkload(Cluster cluster, MembershipRing ring, boolean hasIndexes) {
         this.cluster = cluster;
         environment = cluster.getEnvironment();
         random = environment.random().split();
-        SimulatedServers servers = new SimulatedServers(ring);
+        servers = new SimulatedServers(ring);
         faults = new ConnectionFaults(cluster, servers);
         partitionCount = random.nextInt(PARTITION_COUNT) + 1;
         DriverOptions operatorOptions = new DriverOptions(DriverKind.JAVA, "operator", 0, 10_000_000, 0, false, false);
@@ -84,6 +89,7 @@ public final class DriverWorkload {
             sessions.add(new DriverSession(cluster, servers, number, options, faults::onWrite));
             environment.trace().log(sessions.getLast(), "has", options);
         }
+        indexes = hasIndexes ? new IndexWorkload(cluster, sessions, operatorSession) : null;
     }
 
     /** Draws a cluster with the timeouts and limits of production, so that nothing but a fault can fail a request. */
@@ -92,7 +98,10 @@ public final class DriverWorkload {
         return drawn.withTokensAndSettings(CqlWorkload.getTokens(drawn.ranges()), Settings.createDefault());
     }
 
-    public static Stream<Enum<?>> getRequiredEvents() {
+    public static Stream<Enum<?>> getRequiredEvents(boolean hasIndexes) {
+        if (hasIndexes) {
+            return Stream.of(IndexWorkload.IndexEvent.values());
+        }
         return Stream.of(DriverEvent.values(), SentCopy.Cause.values(), ConnectionFaults.Kind.values())
                 .flatMap(Stream::of);
     }
@@ -106,9 +115,11 @@ public final class DriverWorkload {
         operatorSession.keepConnected();
         sessions.forEach(DriverSession::keepConnected);
         environment.queue().runFor(SETTLING_MICROS);
-        for (String definition : SCHEMA) {
-            execute(operatorSession, Call.ofText(definition), _ -> {});
-            awaitRequests();
+        defineSchema(SCHEMA);
+        if (indexes != null) {
+            defineSchema(IndexWorkload.SCHEMA);
+            indexes.insertItems();
+            resumeBuildsPeriodically();
         }
         long durationMicros = environment.parameters().getRoundMicros() * random.nextLogUniform(30, 500);
         startThreads(requestCount, durationMicros);
@@ -126,12 +137,18 @@ public final class DriverWorkload {
     public void start(int requestCount, long durationMicros) {
         faults.start();
         startThreads(requestCount, durationMicros);
+        if (indexes != null) {
+            indexes.start(requestCount / 2, durationMicros);
+        }
     }
 
     /** Stops the applications, reads every row, and checks its history. Call once the faults of the nodes have ended. */
     public void checkHealedCluster() {
         faults.stopAndAwaitFrames();
         awaitRequests();
+        if (indexes != null) {
+            indexes.checkHealedCluster();
+        }
         Invariant.SINGLE_CALLBACK.require(
                 waitUntil(() -> sessions.stream().noneMatch(DriverSession::hasUnansweredFrames)),
                 "a frame on an open connection has no response");
@@ -178,6 +195,21 @@ public final class DriverWorkload {
             requests.add(request);
             callback.accept(request);
         });
+    }
+
+    private void defineSchema(List<String> definitions) {
+        for (String definition : definitions) {
+            execute(operatorSession, Call.ofText(definition), _ -> {});
+            awaitRequests();
+        }
+    }
+
+    private void resumeBuildsPeriodically() {
+        cluster.getMachines().stream()
+                .map(servers::findListening)
+                .filter(Objects::nonNull)
+                .forEach(SimulatedServer::resumeBuilds);
+        environment.queue().schedule(SETTLING_MICROS, this::resumeBuildsPeriodically);
     }
 
     private void startThreads(int requestCount, long durationMicros) {

@@ -51,6 +51,8 @@ public enum Invariant {
     SINGLE_APPLICATION,
     /** A conditional write that was applied is not reported as lost. */
     CAS_RESULT,
+    /** A query by index returns exactly the rows that have its value, and no unique value has two rows. */
+    INDEX,
     /** Without a fault, no valid request of a driver fails. */
     NO_ERROR_WITHOUT_FAULT,
     /** A cell is present until its TTL has passed, disappears soon afterwards, and never returns. */

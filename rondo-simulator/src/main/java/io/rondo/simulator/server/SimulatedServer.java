@@ -26,6 +26,7 @@ public final class SimulatedServer {
     private final SeededRandom random;
     private final SimulatedLoops loops;
     private final ClientInitializer initializer;
+    private final RequestProcessor processor;
     private boolean hasMetadata;
 
     SimulatedServer(MembershipNode node) {
@@ -38,7 +39,7 @@ public final class SimulatedServer {
                 loops, process.getLoops().stream().map(_ -> new LoopMetrics()).toList(), timeoutMicros);
         database.setEngines(loops);
         TaskScheduler threads = new SimulatedThreads();
-        RequestProcessor processor = new RequestProcessor(new RequestHost(
+        processor = new RequestProcessor(new RequestHost(
                 database,
                 node.getMembership().getRegister(RegisterName.SCHEMA),
                 new SimulatedClusterView(node),
@@ -65,6 +66,11 @@ public final class SimulatedServer {
     public ClientSocket connect(String clientHost, ClientSocket.Listener listener) {
         return new ClientSocket(
                 process, loops.getLoop(random.nextInt(process.getLoops().size())), initializer, clientHost, listener);
+    }
+
+    /** Continues interrupted builds of indexes, as a node does every second. */
+    public void resumeBuilds() {
+        process.schedule(0, processor::resumeValidations);
     }
 
     /** Closes each connection once its requests are answered, as a node does when it sheds its clients. */

@@ -32,6 +32,8 @@ final class ErrorClassifier {
             case UnavailableException _, OverloadedException _, BootstrappingException _ -> Result.REFUSED;
             case QueryValidationException _
             when error.toString().toLowerCase(Locale.ROOT).contains("aborted") -> Result.ABORTED;
+            case QueryValidationException _
+            when error.toString().contains("violates the unique index names_") -> Result.NOT_APPLIED;
             case QueryValidationException _, ServerError _, ProtocolError _ -> Result.REJECTED;
             default -> Result.UNKNOWN;
         };

@@ -54,6 +54,8 @@ public record Scenario(
     private static final List<WorkloadType> DROPS =
             List.of(WorkloadType.DROP, WorkloadType.DROP, WorkloadType.CLAIM, WorkloadType.DELETION);
 
+    private static final List<WorkloadType> INDEXES = List.of(WorkloadType.UNIQUE, WorkloadType.INDEX);
+
     private static final List<FaultAction> KILLS = List.of(
             ProcessFaults::killNode,
             ProcessFaults::killNode,
@@ -128,6 +130,8 @@ public record Scenario(
             createFixed("mixed", 3, WITH_EXPIRY, List.of(PROCESS, NETWORK, CLOCKS)),
             createFixed("trade", 5, TRADES, List.of(PROCESS, NETWORK, CLOCKS)),
             createFixed("drop", 4, DROPS, List.of(concat(PROCESS, NETWORK))),
+            createFixed("index", 3, INDEXES, List.of(PROCESS, NETWORK, CLOCKS)),
+            new Scenario("index-ring", 4, INDEXES, List.of(RING, PROCESS, NETWORK), true, List.of()),
             createFixed("archive", 3, TRADES, List.of(PROCESS, NETWORK, MINORITY_CLOCKS, STORE_AND_SCHEMA)),
             new Scenario(
                     "archive-ring",

@@ -3,6 +3,8 @@ package io.rondo.verify.workload;
 import static java.util.Objects.requireNonNull;
 
 import com.datastax.oss.driver.api.core.CqlSession;
+import com.datastax.oss.driver.api.core.cql.BatchStatement;
+import com.datastax.oss.driver.api.core.cql.BatchType;
 import com.datastax.oss.driver.api.core.cql.BoundStatement;
 import com.datastax.oss.driver.api.core.cql.PreparedStatement;
 import com.datastax.oss.driver.api.core.cql.SimpleStatement;
@@ -15,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.random.RandomGenerator;
@@ -74,6 +77,17 @@ public final class Keyspace {
             statusByTable.put(
                     table, prepareStatement("SELECT transaction_status(?) FROM $." + table + " WHERE id = ?"));
         }
+    }
+
+    /** Runs {@code cql} outside the recorded history. */
+    CompletableFuture<?> executeAsync(String cql) {
+        return session.executeAsync(createStatement(cql)).toCompletableFuture();
+    }
+
+    /** Runs {@code statements} outside the recorded history. */
+    void executeBatch(List<BoundStatement> statements) {
+        session.execute(
+                BatchStatement.newInstance(BatchType.LOGGED).addAll(statements).setTimeout(SETUP_TIMEOUT));
     }
 
     /** Prepares {@code cql}, in which {@code $} stands for the keyspace. */

@@ -16,7 +16,9 @@ public enum WorkloadType {
     /** As {@link #TRANSACTION}, and accepts the results of release 0.6.0, which have no column {@code [applied]}. */
     TRANSACTION_IN_UPGRADE,
     TRADE,
-    DROP;
+    DROP,
+    INDEX,
+    UNIQUE;
 
     /** Creates the workload and its tables. */
     public Workload createWorkload(Keyspace keyspace) {
@@ -29,6 +31,8 @@ public enum WorkloadType {
             case TRANSACTION, TRANSACTION_IN_UPGRADE -> new TransactionWorkload(keyspace, this == TRANSACTION);
             case TRADE -> new TradeWorkload(keyspace);
             case DROP -> new DropWorkload(keyspace);
+            case INDEX -> new IndexWorkload(keyspace);
+            case UNIQUE -> new UniqueWorkload(keyspace);
         };
     }
 }
