@@ -105,6 +105,13 @@ define_mutations! {
     PublishBeforeComplete => "move",
     VoteInFencedEpoch => "move",
     ProbeInFencedEpoch => "move",
+    AnchorOutcomeBeforeAcceptance => "disjoint-anchor",
+    AnchorWithdrawAfterOutcome => "disjoint-anchor",
+    AnchorRecoverIgnoresOutcome => "disjoint-anchor",
+    AnchorRecoverOnAnyToken => "disjoint-anchor",
+    AnchorInvalidateOnOtherToken => "disjoint-anchor",
+    AnchorRecoverNeedsEveryToken => "disjoint-anchor",
+    AnchorSkipOrderedDependency => "disjoint-anchor",
 }
 
 #[derive(Clone, Debug)]
@@ -123,6 +130,8 @@ pub struct Config {
     pub has_execution: bool,
     /// True: report only violations that a client can observe (result, order, real time, progress).
     pub is_client_visible_only: bool,
+    /// True: three of the four transactions have an anchor if they have two tokens.
+    pub has_anchors: bool,
     pub mutations: u128,
 }
 
@@ -131,6 +140,9 @@ pub const SCENARIOS: &str =
 
 impl Config {
     pub fn create_scenario(name: &str) -> Config {
+        if let Some(base_name) = name.strip_suffix("-anchor") {
+            return Config { has_anchors: true, ..Config::create_scenario(base_name) };
+        }
         let create = |node_count, old_replicas, new_replicas, max_restarts, max_barriers| Config {
             node_count,
             old_replicas,
@@ -142,6 +154,7 @@ impl Config {
             max_barriers,
             has_execution: true,
             is_client_visible_only: false,
+            has_anchors: false,
             mutations: 0,
         };
         let create_static = |nodes, replicas, restarts, barriers| create(nodes, replicas, replicas, restarts, barriers);
@@ -157,7 +170,7 @@ impl Config {
             "two-shard-barrier" => create_static(5, [0b00111, 0b11100], 3, 3),
             "move" => create(4, [0b0111, 0], [0b1110, 0], 3, 4),
             "two-shard-move" => create(5, [0b00111, 0b11100], [0b01110, 0b11100], 3, 5),
-            _ => panic!("unknown scenario {name:?}; expected one of: {SCENARIOS}"),
+            _ => panic!("unknown scenario {name:?}; expected one of: {SCENARIOS}, optionally followed by -anchor"),
         }
     }
 

@@ -1,5 +1,6 @@
 //! Model checker for docs/protocol.md. See README.md.
 
+mod anchor;
 mod barrier;
 mod commit;
 mod config;

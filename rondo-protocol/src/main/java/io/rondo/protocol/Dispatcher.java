@@ -56,6 +56,7 @@ import io.rondo.protocol.message.Vote;
 import io.rondo.protocol.runtime.Address;
 import io.rondo.protocol.state.RangeState;
 import io.rondo.protocol.state.TxnState;
+import io.rondo.protocol.txn.Ballot;
 import io.rondo.protocol.txn.Definition;
 
 /** Passes each message to the components that handle it, or parks it until they may. */
@@ -116,7 +117,11 @@ final class Dispatcher {
             case Outcome outcome -> onOutcome(sender, outcome);
             case Commit commit -> {
                 components.learner.onCommit(commit);
-                announceDecision(sender, commit);
+                if (commit.definition().hasAnchor()) {
+                    components.relay.relayDecision(sender, commit);
+                } else {
+                    announceDecision(sender, commit);
+                }
                 components.executor.onCommit(commit);
             }
             case Invalidate invalidate -> {
@@ -125,8 +130,10 @@ final class Dispatcher {
             }
             case Accept accept -> components.acceptor.onAccept(sender, accept);
             case Recover recover -> components.acceptor.onRecover(sender, recover);
-            case ReadRows readRows ->
+            case ReadRows readRows -> {
+                components.acceptor.reportBlockedRead(sender, readRows);
                 components.rowSource.onReadRows(sender, readRows, Program.ALL_COMMANDS, Command.UNLIMITED_INPUT);
+            }
             case ReadCommandRows read ->
                 components.rowSource.onReadRows(sender, read.request(), read.commandIndex(), read.maxBytes());
             case OutcomeQuery query -> components.outcomeSearch.onQuery(sender, query);
@@ -138,6 +145,7 @@ final class Dispatcher {
             return;
         }
         if (request.tokens().length == 1
+                || request.definition().hasAnchor()
                 || !components.voteDeferral.tryDefer(request.definition(), () -> dispatch(sender, request))) {
             components.acceptor.onPreAccept(sender, request);
             components.rowSource.onPreAccept(sender, request);
@@ -261,7 +269,7 @@ final class Dispatcher {
         if (refusal.reason() instanceof Refusal.StaleEpoch reason) {
             components.outbox.requestEpoch(sender.nodeId(), reason.epoch());
         }
-        if (refusal.ballot().isZero()) {
+        if (!refusal.ballot().isAfter(Ballot.OUTCOME)) {
             components.coordinator.onRefusal(sender, refusal);
             components.executor.onRefusal(sender, refusal);
         }

@@ -12,6 +12,7 @@ package io.rondo.protocol;
  * @param chunkBytes the size of a catch-up message
  * @param maxRequests the number of unanswered writes, and of unanswered reads, above which new ones are refused
  * @param maxBatchCommands the number of commands in one transaction
+ * @param anchorUseRatio how many times as often one token of a command must be in use as another, to become the anchor
  * @param maxInputBytes the size of a transaction's rows above which it reads and runs one command at a time
  * @param maxStateBytes the heap of unevicted transactions at which the engine votes on no new one
  * @param snapshotBytesPerSecond the rate at which the node copies rows from its peers, and that at which it sends them
@@ -27,6 +28,7 @@ public record Settings(
         int chunkBytes,
         int maxRequests,
         int maxBatchCommands,
+        int anchorUseRatio,
         int maxInputBytes,
         long maxStateBytes,
         long snapshotBytesPerSecond,
@@ -58,6 +60,7 @@ public record Settings(
                 256 << 10,
                 32_768,
                 1024,
+                8,
                 64 << 20,
                 512L << 20,
                 64L << 20,

@@ -22,6 +22,10 @@ public final class TxnCodec {
     // The flags of each token of a definition.
     private static final int MEMBER_FLAG = 1;
     private static final int MIXED_REPLICA_SETS_FLAG = 2;
+    private static final int ANCHOR_FLAG = 4;
+
+    /** Precedes the timestamp of an acceptance that has an outcome. It is no valid timestamp. */
+    private static final long OUTCOME_MARKER = Acceptance.INVALID + 1;
 
     private TxnCodec() {}
 
@@ -55,19 +59,29 @@ public final class TxnCodec {
 
     public static void writeAcceptance(ByteWriter buffer, Acceptance acceptance) {
         writeBallot(buffer, acceptance.ballot());
-        buffer.writeLong(acceptance.micros());
+        if (acceptance.outcome() == null) {
+            buffer.writeLong(acceptance.micros());
+        } else {
+            buffer.writeLong(OUTCOME_MARKER).writeLong(acceptance.micros()).writeBytes(acceptance.outcome());
+        }
     }
 
     public static Acceptance readAcceptance(ByteReader buffer) {
-        return new Acceptance(readBallot(buffer), buffer.readLong());
+        Ballot ballot = readBallot(buffer);
+        long micros = buffer.readLong();
+        return micros == OUTCOME_MARKER
+                ? new Acceptance(ballot, buffer.readLong(), buffer.readBytes())
+                : new Acceptance(ballot, micros);
     }
 
     public static void writeDefinition(ByteWriter buffer, Definition definition) {
         writeId(buffer, definition.id());
         buffer.writeLongs(definition.tokens());
         int sharedFlags = definition.hasMixedReplicaSets() ? MIXED_REPLICA_SETS_FLAG : 0;
-        for (boolean isMember : definition.isMember()) {
-            buffer.writeByte(sharedFlags | (isMember ? MEMBER_FLAG : 0));
+        for (int index = 0; index < definition.tokens().length; index++) {
+            buffer.writeByte(sharedFlags
+                    | (definition.isMember()[index] ? MEMBER_FLAG : 0)
+                    | (index == definition.anchorIndex() ? ANCHOR_FLAG : 0));
         }
         buffer.writeByteArrays(definition.commands());
     }
@@ -77,12 +91,19 @@ public final class TxnCodec {
         long[] tokens = buffer.readLongs();
         boolean[] isMember = new boolean[tokens.length];
         int flags = 0;
+        int anchorIndex = Definition.NO_ANCHOR;
         for (int index = 0; index < tokens.length; index++) {
             flags = buffer.readByte();
             isMember[index] = (flags & MEMBER_FLAG) != 0;
+            anchorIndex = (flags & ANCHOR_FLAG) != 0 ? index : anchorIndex;
         }
         return new Definition(
-                id, tokens, isMember, buffer.readList(ByteReader::readBytes), (flags & MIXED_REPLICA_SETS_FLAG) != 0);
+                id,
+                tokens,
+                isMember,
+                buffer.readList(ByteReader::readBytes),
+                (flags & MIXED_REPLICA_SETS_FLAG) != 0,
+                anchorIndex);
     }
 
     public static void writeDependencies(ByteWriter buffer, Dependencies dependencies) {

@@ -51,6 +51,7 @@ public final class Coordinator {
     final Resolver resolver;
     private final RestartHandshake handshake;
     final Capacity capacity;
+    private final AnchorSelector anchors;
     private final Map<TxnId, Proposal> proposals = new HashMap<>();
     /** The highest fence or watermark that a replica has reported, by range. It matters when this node's clock is behind. */
     private final Int2LongMap knownFencesMicros = new Int2LongOpenHashMap();
@@ -84,6 +85,7 @@ public final class Coordinator {
         this.capacity = capacity;
         this.executor = executor;
         this.resolver = resolver;
+        this.anchors = new AnchorSelector(settings, ring, scheduler);
     }
 
     void propose(List<Request> batch, Proposal.Listener listener) {
@@ -116,8 +118,12 @@ public final class Coordinator {
         observer.onProposed(id, tokens, batch.size());
         boolean hasMixedReplicaSets =
                 tokens.length > 1 && batch.size() > 1 && !batch.stream().allMatch(batch.getFirst()::hasReplicaSetsOf);
-        Proposal proposal =
-                new Proposal(this, new Definition(id, tokens, isMember, encoded, hasMixedReplicaSets), batch, listener);
+        int anchorIndex = anchors.selectAnchorIndex(tokens, batch);
+        if (anchorIndex != Definition.NO_ANCHOR) {
+            observer.onAnchored(id, tokens[anchorIndex]);
+        }
+        Proposal proposal = new Proposal(
+                this, new Definition(id, tokens, isMember, encoded, hasMixedReplicaSets, anchorIndex), batch, listener);
         proposals.put(id, proposal);
         proposal.start(program);
     }

@@ -60,6 +60,10 @@ final class Proposal {
         SYNCING_COMMIT,
         /** An {@code Accept} for a timestamp is out. A unanimous vote may still come first. */
         ACCEPTING,
+        /** A transaction with an anchor is being executed. Until its outcome leaves, nobody else can commit it. */
+        ORDERED,
+        /** An {@code Accept} for that outcome is out. */
+        PROPOSING_OUTCOME,
         /** This proposal will never commit the transaction, although a recovery may. */
         INVALIDATING,
         DECIDED,
@@ -67,8 +71,8 @@ final class Proposal {
 
         boolean canAdvanceTo(Phase next) {
             return switch (this) {
-                case VOTING, ACCEPTING -> next.compareTo(this) > 0;
-                case SYNCING_COMMIT -> next == DECIDED || next == FINISHED;
+                case VOTING, ACCEPTING, ORDERED -> next.compareTo(this) > 0;
+                case SYNCING_COMMIT, PROPOSING_OUTCOME -> next == DECIDED || next == FINISHED;
                 case INVALIDATING, DECIDED -> next.compareTo(this) >= 0;
                 case FINISHED -> false;
             };
@@ -152,6 +156,12 @@ final class Proposal {
     }
 
     void onRefusal(int nodeId, Refusal refusal) {
+        if (phase == Phase.ORDERED && refusal.reason() instanceof Refusal.Blocked) {
+            coordinator.capacity.recordRefusal(refusal);
+            abandon();
+        } else if (phase == Phase.PROPOSING_OUTCOME && refusal.ballot().isZero()) {
+            return;
+        }
         int index = votes.addRefusal(nodeId, refusal.token());
         if (index >= 0) {
             isRefusedPermanently |= !(refusal.reason() instanceof Refusal.NotReady);
@@ -174,6 +184,7 @@ final class Proposal {
         if (acceptRound != null && isUndecided()) {
             Message.ForTransaction decision = acceptRound.countAcceptance(nodeId, accepted);
             if (decision != null) {
+                acceptRound = null;
                 decide(decision, Event.COMMIT_SLOW);
             }
         }
@@ -181,7 +192,7 @@ final class Proposal {
 
     /** Stops counting votes for good. */
     void onDecision(Message.ForTransaction decision) {
-        if (isUndecided()) {
+        if (commitMicros == 0) {
             commitMicros = coordinator.scheduler.getNowMicros();
         }
         advanceTo(Phase.DECIDED);
@@ -219,10 +230,11 @@ final class Proposal {
             deliverResults(batch, results);
             return;
         }
+        if (definition.hasAnchor() && decision instanceof Outcome) {
+            durabilityWait.markStored(definition.getAnchorToken());
+        }
         durabilityWait.start(decision);
-        retry.cancel();
-        retry.markSent();
-        scheduleTimeout();
+        restartTimeout();
         releaseStoredRequests();
     }
 
@@ -291,7 +303,7 @@ final class Proposal {
     }
 
     private void evaluateVotes() {
-        if (!isUndecided() || phase == Phase.INVALIDATING) {
+        if (phase.compareTo(Phase.ACCEPTING) > 0) {
             return;
         }
         if (votes.isUnanimous()) {
@@ -321,6 +333,7 @@ final class Proposal {
         }
         // Eviction erases a promise, so it also ends the quorum path.
         boolean mayUseQuorumPath = txn != null
+                && !definition.hasAnchor()
                 && txn.getEntries().length > 0
                 && !txn.isDecided()
                 && txn.getPromised().isZero();
@@ -333,9 +346,46 @@ final class Proposal {
                 sendAccept(Phase.ACCEPTING, votes.getHighestMicros());
             }
         } else if (shouldAbandon()) {
-            coordinator.observer.countEvent(Event.PROPOSAL_ABANDONED);
+            abandon();
+        }
+    }
+
+    /** A transaction with an anchor needs no round for this, because only its coordinator can produce an outcome. */
+    private void abandon() {
+        coordinator.observer.countEvent(Event.PROPOSAL_ABANDONED);
+        if (definition.hasAnchor()) {
+            advanceTo(Phase.INVALIDATING);
+            acceptRound = null;
+            coordinator.executor.cancel(id);
+            // After the loss of the anchor, a recovery may commit the transaction to drop its commands.
+            if (!coordinator.ring.predatesLoss(id, definition.getAnchorToken())) {
+                coordinator.outbox.deliverDecision(new Invalidate(id, definition.tokens()));
+            }
+        } else {
             sendAccept(Phase.INVALIDATING, Acceptance.INVALID);
         }
+    }
+
+    private void proposeOutcome(StoreOutcome outcome) {
+        if (phase != Phase.ORDERED) {
+            return;
+        }
+        advanceTo(Phase.PROPOSING_OUTCOME);
+        coordinator.observer.countEvent(Event.OUTCOME_PROPOSED);
+        isRefusedPermanently = false;
+        acceptRound = AcceptRound.createForAnchor(
+                coordinator.outbox,
+                coordinator.ring,
+                definition,
+                new Acceptance(Ballot.OUTCOME, outcome.micros(), outcome.encode()));
+        restartTimeout();
+        acceptRound.send();
+    }
+
+    private void restartTimeout() {
+        retry.cancel();
+        retry.markSent();
+        scheduleTimeout();
     }
 
     /**
@@ -389,7 +439,15 @@ final class Proposal {
         }
         coordinator.outbox.deliverDecision(decision);
         if (decision instanceof Commit commit) {
+            if (definition.hasAnchor()) {
+                advanceTo(Phase.ORDERED);
+                acceptRound = null;
+                commitMicros = coordinator.scheduler.getNowMicros();
+                coordinator.executor.executeAnchored(commit, this::proposeOutcome);
+            }
             coordinator.scheduler.runNext(() -> announceIfExecuting(commit));
+        } else if (decision instanceof StoreOutcome outcome) {
+            coordinator.executor.replicateOutcome(outcome);
         }
     }
 
@@ -401,6 +459,14 @@ final class Proposal {
     }
 
     private void onTimeout() {
+        if (definition.hasAnchor()
+                && phase.compareTo(Phase.ORDERED) <= 0
+                && (coordinator.scheduler.getNowMicros() >= deadlineMicros
+                        || (blocksLiveToken() && !votes.holdsOnEveryToken(this::hasLiveMajority)))) {
+            abandon();
+            scheduleTimeout();
+            return;
+        }
         if (!hasTimedOut && coordinator.scheduler.getNowMicros() >= deadlineMicros) {
             expireRequests();
         }
@@ -420,7 +486,10 @@ final class Proposal {
             return;
         }
         scheduleTimeout();
-        if (!hasLiveMajority && blocksLiveToken() && (phase == Phase.ACCEPTING || phase == Phase.INVALIDATING)) {
+        if (!definition.hasAnchor()
+                && !hasLiveMajority
+                && blocksLiveToken()
+                && (phase == Phase.ACCEPTING || phase == Phase.INVALIDATING)) {
             // Ballot zero is spent or preempted, and waiting would block the tokens that are still available.
             advanceTo(Phase.INVALIDATING);
             acceptRound = null;

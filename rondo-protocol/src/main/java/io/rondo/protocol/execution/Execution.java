@@ -24,6 +24,7 @@ import it.unimi.dsi.fastutil.ints.IntSets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -60,6 +61,9 @@ final class Execution {
 
     private IntPredicate hasVoted = _ -> false;
     private @Nullable Commit commit;
+
+    /** Receives the outcome of a transaction with an anchor. */
+    private @Nullable Consumer<StoreOutcome> proposer;
 
     /** Created once rows are missing after the commit. */
     private Retransmitter.@Nullable Retry retry;
@@ -158,6 +162,11 @@ final class Execution {
         if (getReadTag() == Program.ALL_COMMANDS) {
             gatherRowsOfCommand(0);
         }
+    }
+
+    void startAnchored(Commit order, Consumer<StoreOutcome> outcomeProposer) {
+        proposer = outcomeProposer;
+        start(order);
     }
 
     void start(Commit decision) {
@@ -541,6 +550,10 @@ final class Execution {
 
     private void finish(Commit decision, Outcome outcome) {
         executor.cancel(id);
+        if (proposer != null) {
+            proposer.accept((StoreOutcome) outcome);
+            return;
+        }
         executor.observer.onExecuted(outcome);
         if (outcome instanceof StoreOutcome whole) {
             executor.replicator.replicate(whole);

@@ -9,6 +9,7 @@ import io.rondo.protocol.host.Observer;
 import io.rondo.protocol.message.Commit;
 import io.rondo.protocol.message.Refusal;
 import io.rondo.protocol.message.Rows;
+import io.rondo.protocol.message.StoreOutcome;
 import io.rondo.protocol.ring.Ring;
 import io.rondo.protocol.ring.Shards;
 import io.rondo.protocol.runtime.Address;
@@ -24,6 +25,7 @@ import io.rondo.protocol.txn.TokenRows;
 import io.rondo.protocol.txn.TxnId;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 
 /**
@@ -96,7 +98,23 @@ public final class Executor {
         return execution.prepare(shards, hasVoted);
     }
 
+    /** Executes this engine's transaction with an anchor, and passes its outcome to {@code proposer} instead of the replicas. */
+    public void executeAnchored(Commit order, Consumer<StoreOutcome> proposer) {
+        Execution execution = executions.get(order.id());
+        if (execution != null) {
+            execution.startAnchored(order, proposer);
+        }
+    }
+
+    /** Replicates an outcome that its anchor has accepted. */
+    public void replicateOutcome(StoreOutcome outcome) {
+        replicator.replicate(outcome);
+    }
+
     public void onCommit(Commit commit) {
+        if (commit.definition().hasAnchor()) {
+            return;
+        }
         Execution execution = executions.get(commit.id());
         if (execution != null) {
             execution.start(commit);

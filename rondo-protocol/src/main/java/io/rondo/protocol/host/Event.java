@@ -34,6 +34,8 @@ public enum Event {
     COMMIT_SLOW,
     /** A coordinator proposed to invalidate its own transaction. */
     PROPOSAL_ABANDONED,
+    /** A coordinator proposed the outcome of its transaction to the anchor. */
+    OUTCOME_PROPOSED,
     VOTE_FENCED,
     /** A replica refused to vote on a token that waits for a stuck transaction. */
     VOTE_BLOCKED,
@@ -52,6 +54,10 @@ public enum Event {
     RECOVERY_FOUND_NO_RECORD,
     /** A coordinator invalidated its own transaction without a majority of every shard, in a later ballot. */
     RECOVERY_FOUND_ABANDONED,
+    /** A majority of an anchor showed an accepted outcome. */
+    RECOVERY_FOUND_OUTCOME,
+    /** A majority of an anchor showed none, so the transaction becomes invalid. */
+    RECOVERY_FOUND_NO_OUTCOME,
     /** Transactions that a peer returned to a restarted coordinator. */
     NOTICE_RETURNED,
     /** An execution used rows that were read before the commit. */

@@ -2,6 +2,7 @@ package io.rondo.protocol.host;
 
 import io.rondo.protocol.api.Callback;
 import io.rondo.protocol.api.Failure;
+import io.rondo.protocol.message.Commit;
 import io.rondo.protocol.message.Outcome;
 import io.rondo.protocol.txn.Bound;
 import io.rondo.protocol.txn.Dependencies;
@@ -39,10 +40,18 @@ public interface Observer {
     /** This engine derived a decision from votes or acceptances. {@code dependencies} has one entry for each token. */
     default void onCommitted(TxnId id, Timestamp timestamp, long[] tokens, List<Dependencies> dependencies) {}
 
+    /** The transaction that this engine has just proposed has the anchor {@code token}. */
+    default void onAnchored(TxnId id, long token) {}
+
+    /** This engine derived the order of a transaction with an anchor, which commits with the first call of {@link #onExecuted}. */
+    default void onOrdered(Commit order) {
+        onCommitted(order.id(), order.getTimestamp(), order.tokens(), order.dependencies());
+    }
+
     /** This engine decided that a transaction never commits. */
     default void onInvalidated(TxnId id) {}
 
-    /** This engine executed a transaction. */
+    /** This engine executed a transaction or, if that has an anchor, counted a majority that accepted the outcome. */
     default void onExecuted(Outcome outcome) {}
 
     /** This engine has counted a majority of every shard that synced the outcome of a transaction with several tokens. */

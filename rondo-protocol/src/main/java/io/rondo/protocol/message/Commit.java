@@ -9,7 +9,10 @@ import io.rondo.protocol.txn.Timestamp;
 import io.rondo.protocol.txn.TxnId;
 import java.util.List;
 
-/** The decision to commit at {@code micros}, with the dependencies of each token. */
+/**
+ * The decision to commit at {@code micros}, with the dependencies of each token. If the definition has an anchor, it only orders the
+ * transaction: that commits at {@code micros} or becomes invalid.
+ */
 public record Commit(Definition definition, long micros, List<Dependencies> dependencies)
         implements Message.ForTransaction {
     @Override

@@ -1,5 +1,6 @@
 package io.rondo.protocol.message;
 
+import io.rondo.protocol.bytes.ByteReader;
 import io.rondo.protocol.bytes.ByteWriter;
 import io.rondo.protocol.row.Write;
 import io.rondo.protocol.txn.Effect;
@@ -20,6 +21,16 @@ public record StoreOutcome(TxnId id, long micros, long[] tokens, List<Effect> ef
     public @Nullable TokenOutcome findPart(long token) {
         int index = Arrays.binarySearch(tokens, token);
         return index < 0 ? null : new TokenOutcome(id, micros, effects.get(index), List.of());
+    }
+
+    public static StoreOutcome decode(byte[] encoded) {
+        return (StoreOutcome) OutcomeCodec.readOutcome(new ByteReader(encoded));
+    }
+
+    public byte[] encode() {
+        ByteWriter buffer = new ByteWriter();
+        writeTo(buffer);
+        return buffer.toArray();
     }
 
     /** The length of all written keys and values. */

@@ -7,10 +7,13 @@ import io.rondo.protocol.message.Accepted;
 import io.rondo.protocol.message.Commit;
 import io.rondo.protocol.message.Invalidate;
 import io.rondo.protocol.message.Message;
+import io.rondo.protocol.message.StoreOutcome;
+import io.rondo.protocol.ring.Ring;
 import io.rondo.protocol.ring.Shards;
 import io.rondo.protocol.ring.Tally;
 import io.rondo.protocol.runtime.Outbox;
 import io.rondo.protocol.runtime.Retransmitter;
+import io.rondo.protocol.txn.Acceptance;
 import io.rondo.protocol.txn.Definition;
 import io.rondo.protocol.txn.Dependencies;
 import io.rondo.protocol.txn.TokenDependencies;
@@ -32,6 +35,15 @@ public final class AcceptRound {
         this.accepted = new Tally(request.tokens(), shards);
         this.dependencies = new Dependencies[shards.length];
         Arrays.fill(dependencies, Dependencies.NONE);
+    }
+
+    /** Creates the round that decides {@code definition} on its anchor alone. {@code value} is an outcome or an invalidation. */
+    public static AcceptRound createForAnchor(Outbox outbox, Ring ring, Definition definition, Acceptance value) {
+        long[] tokens = {definition.getAnchorToken()};
+        return new AcceptRound(
+                outbox,
+                new Accept(definition.id(), tokens, value, null),
+                ring.getShards(tokens, definition.id().getEpoch()));
     }
 
     public void send() {
@@ -59,7 +71,11 @@ public final class AcceptRound {
         if (request.value().isInvalidation()) {
             return accepted.hasMajorityOnAnyToken() ? new Invalidate(request.id(), request.tokens()) : null;
         }
-        return accepted.hasMajorityOnEveryToken() ? createCommit(requireNonNull(request.definition())) : null;
+        if (!accepted.hasMajorityOnEveryToken()) {
+            return null;
+        }
+        byte[] outcome = request.value().outcome();
+        return outcome != null ? StoreOutcome.decode(outcome) : createCommit(requireNonNull(request.definition()));
     }
 
     /** Whether every voter that has not accepted matches {@code filter}. */

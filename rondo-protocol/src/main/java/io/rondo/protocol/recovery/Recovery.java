@@ -1,5 +1,7 @@
 package io.rondo.protocol.recovery;
 
+import static java.util.Objects.requireNonNull;
+
 import io.rondo.protocol.Settings;
 import io.rondo.protocol.host.Event;
 import io.rondo.protocol.host.Observer;
@@ -19,6 +21,7 @@ import io.rondo.protocol.runtime.Scheduler;
 import io.rondo.protocol.txn.Acceptance;
 import io.rondo.protocol.txn.Ballot;
 import io.rondo.protocol.txn.Definition;
+import java.util.Arrays;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +38,10 @@ final class Recovery {
     private final boolean isAbandoned;
     private final Shards[] shards;
     private final Tally promised;
+
+    /** The index of the anchor in the request. It is negative if there is none, or if its range was forced. */
+    private final int anchorIndex;
+
     private final Tally votedYes;
     private final Tally disowned;
     private @Nullable Acceptance highestAccepted;
@@ -65,6 +72,10 @@ final class Recovery {
         this.request = request;
         this.followsNoRecord = followsNoRecord;
         this.shards = ring.getShards(request.tokens(), request.id().getEpoch());
+        Definition definition = request.definition();
+        this.anchorIndex = definition != null && definition.hasAnchor()
+                ? Arrays.binarySearch(request.tokens(), definition.getAnchorToken())
+                : Definition.NO_ANCHOR;
         this.promised = new Tally(request.tokens(), shards);
         this.votedYes = new Tally(request.tokens(), shards);
         this.disowned = new Tally(request.tokens(), shards);
@@ -81,6 +92,9 @@ final class Recovery {
         // The next ballot may need fewer shards, if a range was forced.
         if (scheduler.getNowMicros() - sentMicros >= settings.getMaxTimeoutMicros()) {
             return false;
+        }
+        if (anchorIndex >= 0 && !hasSeenNoRecord) {
+            return !shards[anchorIndex].hasMajority(flowControl.getProcessedMask(shards[anchorIndex], sentMicros));
         }
         long processedCount = Stream.of(shards)
                 .filter(element -> element.hasMajority(flowControl.getProcessedMask(element, sentMicros)))
@@ -119,10 +133,15 @@ final class Recovery {
             observer.countEvent(Event.RECOVERY_FOUND_NO_RECORD);
             return new Invalidate(request.id(), request.tokens());
         }
-        if (isAbandoned && promised.hasMajorityOnAnyToken() && !mayHaveCommittedInRecovery()) {
+        if (anchorIndex >= 0) {
+            if (shards[anchorIndex].hasMajority(promised.getMask(anchorIndex))) {
+                startRound(AcceptRound.createForAnchor(
+                        outbox, ring, requireNonNull(request.definition()), chooseAnchoredValue()));
+            }
+        } else if (isAbandoned && promised.hasMajorityOnAnyToken() && !mayHaveCommittedInRecovery()) {
             observer.countEvent(Event.RECOVERY_FOUND_ABANDONED);
             sendAccept(Acceptance.INVALID);
-        } else if (promised.hasMajorityOnEveryToken()) {
+        } else if (promised.hasMajorityOnEveryToken() && !mayMissOutcomeOfForcedAnchor()) {
             sendAccept(chooseValue());
         }
         return null;
@@ -133,6 +152,9 @@ final class Recovery {
             return null;
         }
         Message.ForTransaction decision = acceptRound.countAcceptance(nodeId, accepted);
+        if (anchorIndex >= 0 && decision instanceof Invalidate) {
+            return new Invalidate(request.id(), request.tokens());
+        }
         // A forced range may have decided an invalidation, which any one replica of the other tokens may have learned.
         boolean needsEveryVoter = decision instanceof Commit commit && commit.tokens().length > shards.length;
         return needsEveryVoter && !acceptRound.lacksOnly(ring::isLost) ? null : decision;
@@ -145,10 +167,32 @@ final class Recovery {
 
     private void sendAccept(long micros) {
         Acceptance value = new Acceptance(request.ballot(), micros);
-        acceptRound = new AcceptRound(
-                outbox, new Accept(request.id(), request.tokens(), value, request.definition()), shards);
+        Definition definition =
+                request.definition() == null ? null : request.definition().withoutAnchor();
+        startRound(new AcceptRound(outbox, new Accept(request.id(), request.tokens(), value, definition), shards));
+    }
+
+    private void startRound(AcceptRound round) {
+        acceptRound = round;
         sentMicros = scheduler.getNowMicros();
-        acceptRound.send();
+        round.send();
+    }
+
+    /** A transaction whose anchor was forced is recovered like one without, once every remaining replica has shown that it has no decision. */
+    private boolean mayMissOutcomeOfForcedAnchor() {
+        return request.definition() != null
+                && request.definition().hasAnchor()
+                && !promised.getMissingNodes().intStream().allMatch(ring::isLost);
+    }
+
+    /** Votes and accepted timestamps only order a transaction with an anchor, so they do not keep it from becoming invalid. */
+    private Acceptance chooseAnchoredValue() {
+        if (highestAccepted != null && highestAccepted.outcome() != null) {
+            observer.countEvent(Event.RECOVERY_FOUND_OUTCOME);
+            return new Acceptance(request.ballot(), highestAccepted.micros(), highestAccepted.outcome());
+        }
+        observer.countEvent(Event.RECOVERY_FOUND_NO_OUTCOME);
+        return new Acceptance(request.ballot(), Acceptance.INVALID);
     }
 
     private long chooseValue() {

@@ -300,7 +300,17 @@ public final class Resolver {
                 && (resolution.isCoordinatorWaiting
                         || (nowMicros - resolution.startMicros
                                         >= takeover.getRecoveryDelayMicros(resolution.id, resolution.getShards())
-                                && nowMicros - resolution.lastBallotMicros >= getBallotDelayMicros(resolution.id)));
+                                && nowMicros - resolution.lastBallotMicros >= getBallotDelayMicros(resolution.id)
+                                && !isExecutingAtCoordinator(resolution)));
+    }
+
+    /** A recovery would invalidate an ordered transaction, which its coordinator does by itself if the execution cannot finish. */
+    private boolean isExecutingAtCoordinator(Resolution resolution) {
+        TxnState txn = state.findTxn(resolution.id);
+        return txn != null
+                && txn.getOrder() != null
+                && txn.getPromised().isZero()
+                && takeover.isCoordinatorExecuting(resolution.id, resolution.token);
     }
 
     private long getBallotDelayMicros(TxnId id) {

@@ -9,6 +9,7 @@ import io.rondo.protocol.message.Invalidate;
 import io.rondo.protocol.message.Message;
 import io.rondo.protocol.message.PreAccept;
 import io.rondo.protocol.message.Promise;
+import io.rondo.protocol.message.ReadRows;
 import io.rondo.protocol.message.Recover;
 import io.rondo.protocol.message.Refusal;
 import io.rondo.protocol.message.Vote;
@@ -156,6 +157,18 @@ public final class Acceptor {
         outbox.send(sender, new Promise(id, request.ballot(), txn.getAccepted(), definition, tokens));
     }
 
+    /** Tells the coordinator of an anchored transaction if it waits for one that may be stuck, so that it releases its anchor. */
+    public void reportBlockedRead(Address sender, ReadRows request) {
+        TokenEntry entry = state.findEntry(request.id(), request.token());
+        Definition definition = entry == null ? null : entry.getTxn().getDefinition();
+        if (entry != null
+                && definition != null
+                && definition.hasAnchor()
+                && stalls.waitsForStalledTxn(entry.getTokenState(), request)) {
+            refuseBlocked(sender, request.id(), entry.getTokenState());
+        }
+    }
+
     /**
      * Checks a timestamp that a recovery proposes without the tokens of forced ranges, which may have invalidated the transaction. This
      * engine must know of the loss, so that its {@link Learner} ignores that invalidation from now on.
@@ -273,12 +286,15 @@ public final class Acceptor {
         if (tokenState != null && (tokenState.isBlocked() || (isMultiToken && stalls.isStalled(tokenState)))) {
             observer.countEvent(Event.VOTE_BLOCKED);
             stalls.resolveBlocker(token);
-            long retryMicros =
-                    tokenState.isBlocked() ? settings.barrierIntervalMicros() / 4 : stalls.getTimeoutMicros(tokenState);
-            sendRefusal(sender, id, Ballot.ZERO, token, new Refusal.Blocked(retryMicros));
+            refuseBlocked(sender, id, tokenState);
             return null;
         }
         return state.castVote(range, id, token);
+    }
+
+    private void refuseBlocked(Address sender, TxnId id, TokenState token) {
+        long retryMicros = token.isBlocked() ? settings.barrierIntervalMicros() / 4 : stalls.getTimeoutMicros(token);
+        sendRefusal(sender, id, Ballot.ZERO, token.getToken(), new Refusal.Blocked(retryMicros));
     }
 
     private List<TokenEntry> witnessAdmitted(

@@ -61,6 +61,10 @@ public final class DecisionSource {
 
     public void onFetch(Address sender, RangeState range, Fetch fetch) {
         for (TxnId id : fetch.ids()) {
+            TxnState txn = state.findTxn(id);
+            if (txn != null && txn.getOrder() != null) {
+                sendThrottled(sender, txn.getOrder());
+            }
             sendDecision(sender, id, fetch.tokens());
         }
         // The search visits the whole range, so a token that has nothing newer must not start it.

@@ -209,7 +209,8 @@ public final class DependencyWaits {
         void resolveBlockers(boolean isAdvancing) {
             for (TxnId id : dependencies.pending()) {
                 TxnState txn = state.findTxn(id);
-                if (state.isBlocking(range, token, id, bound) && !(isAdvancing && txn != null && txn.isCommitted())) {
+                if (state.isBlocking(range, token, id, bound)
+                        && !(isAdvancing && txn != null && (txn.isCommitted() || txn.getOrder() != null))) {
                     unblocker.resolveTransaction(id, token);
                 }
             }

@@ -1,12 +1,14 @@
 package io.rondo.protocol.replica;
 
 import io.rondo.protocol.Settings;
+import io.rondo.protocol.message.ReadRows;
 import io.rondo.protocol.ring.Ring;
 import io.rondo.protocol.runtime.RoundTrips;
 import io.rondo.protocol.runtime.Scheduler;
 import io.rondo.protocol.state.ReplicaState;
 import io.rondo.protocol.state.TokenEntry;
 import io.rondo.protocol.state.TokenState;
+import io.rondo.protocol.state.TxnState;
 import io.rondo.protocol.txn.Definition;
 import io.rondo.protocol.txn.Dependencies;
 import io.rondo.protocol.txn.Timestamp;
@@ -72,6 +74,28 @@ public final class StallDetector {
                 && token.getRange().isCurrent()
                 && findOldestMultiTokenTxn(token) != null
                 && stallMicros >= STALL_IN_TIMEOUTS * getTimeoutMicros(token);
+    }
+
+    /** Whether {@code token} is stalled, and {@code read} waits for a transaction that the replicas of {@code token} cannot decide alone. */
+    boolean waitsForStalledTxn(TokenState token, ReadRows read) {
+        return isStalled(token)
+                && read.dependencies().pending().stream()
+                        .anyMatch(id -> needsOtherRange(id, token)
+                                && state.isBlocking(
+                                        token.getRange(),
+                                        token.getToken(),
+                                        id,
+                                        read.id().toTimestamp(read.micros())));
+    }
+
+    private boolean needsOtherRange(TxnId id, TokenState token) {
+        TxnState txn = state.findTxn(id);
+        Definition definition = txn == null ? null : txn.getDefinition();
+        return definition != null
+                && ring.spansReplicaSets(
+                        definition.hasAnchor()
+                                ? new long[] {definition.getAnchorToken(), token.getToken()}
+                                : definition.tokens());
     }
 
     /** Whether {@code token} has applied nothing for one timeout. */

@@ -128,6 +128,16 @@ public final class Ring {
                 placement.phase() == Placement.Phase.CLEANUP ? placement.target() : placement.source());
     }
 
+    /** Whether new transactions on {@code tokens} need more than one replica set. */
+    public boolean spansReplicaSets(long[] tokens) {
+        for (int index = 1; index < tokens.length; index++) {
+            if (!getShards(getRange(tokens[index])).equals(getShards(getRange(tokens[0])))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** The shards of each of {@code tokens} for a transaction of {@code epoch}. */
     public Shards[] getShards(long[] tokens, int epoch) {
         Shards[] shards = new Shards[tokens.length];

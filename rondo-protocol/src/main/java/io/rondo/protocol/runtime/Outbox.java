@@ -10,6 +10,7 @@ import io.rondo.protocol.message.ApplyDelta;
 import io.rondo.protocol.message.Commit;
 import io.rondo.protocol.message.Invalidate;
 import io.rondo.protocol.message.Message;
+import io.rondo.protocol.message.StoreOutcome;
 import io.rondo.protocol.ring.NodeSet;
 import io.rondo.protocol.ring.Ring;
 import io.rondo.protocol.ring.Shards;
@@ -106,12 +107,14 @@ public final class Outbox {
         scheduler.runNext(() -> inbox.accept(self.getAddress(), message));
     }
 
-    /** Reports a {@link Commit} or {@link Invalidate} that this engine has derived, and handles it. */
+    /** Reports a {@link Commit}, {@link Invalidate} or anchored {@link StoreOutcome} that this engine has derived, and handles it. */
     public void deliverDecision(Message.ForTransaction decision) {
-        if (decision instanceof Commit commit) {
-            observer.onCommitted(commit.id(), commit.getTimestamp(), commit.tokens(), commit.dependencies());
-        } else {
-            observer.onInvalidated(decision.id());
+        switch (decision) {
+            case Commit order when order.definition().hasAnchor() -> observer.onOrdered(order);
+            case Commit commit ->
+                observer.onCommitted(commit.id(), commit.getTimestamp(), commit.tokens(), commit.dependencies());
+            case StoreOutcome outcome -> observer.onExecuted(outcome);
+            default -> observer.onInvalidated(decision.id());
         }
         deliverLocally(decision);
     }

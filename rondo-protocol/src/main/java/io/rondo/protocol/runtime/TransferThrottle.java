@@ -171,7 +171,9 @@ public final class TransferThrottle {
         return switch (message) {
             case PreAccept request -> request.definition().countBytes();
             case Accept request ->
-                request.definition() == null ? 0 : request.definition().countBytes();
+                request.definition() == null
+                        ? request.value().countOutcomeBytes()
+                        : request.definition().countBytes();
             case Recover request ->
                 request.definition() == null ? 0 : request.definition().countBytes();
             case Commit commit -> commit.definition().countBytes();

@@ -362,7 +362,7 @@ final class JournalRecords {
         }
         List<Dependencies> dependencies = buffer.readList(TxnCodec::readDependencies);
         if (!dependencies.isEmpty() && txn.definition != null) {
-            Commit commit = new Commit(txn.definition, decidedMicros, dependencies);
+            Commit commit = new Commit(txn.definition.withoutAnchor(), decidedMicros, dependencies);
             // A crash may have come between the sync of a quorum fast-path commit and its announcement.
             observer.onCommitted(id, commit.getTimestamp(), commit.tokens(), dependencies);
             indexes.learnCommit(txn, commit);

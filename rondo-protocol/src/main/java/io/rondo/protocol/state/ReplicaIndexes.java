@@ -11,6 +11,7 @@ import io.rondo.protocol.message.StoreOutcome;
 import io.rondo.protocol.ring.Ranges;
 import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Write;
+import io.rondo.protocol.txn.Acceptance;
 import io.rondo.protocol.txn.Ballot;
 import io.rondo.protocol.txn.Bound;
 import io.rondo.protocol.txn.Definition;
@@ -160,10 +161,28 @@ final class ReplicaIndexes {
         }
     }
 
+    void accept(TxnState txn, Acceptance value) {
+        txn.accepted = value;
+        raisePayloadBytes(txn, value.countOutcomeBytes());
+        witnessTimestamp(txn, value.micros());
+    }
+
     void learnCommit(TxnState txn, Commit commit) {
+        if (commit.definition().hasAnchor()) {
+            learnOrder(txn, commit);
+            return;
+        }
         txn.markCommitted(commit);
         raisePayloadBytes(txn, txn.hasOutcome() ? 0 : commit.definition().countBytes());
         witnessTimestamp(txn, commit.micros());
+    }
+
+    private void learnOrder(TxnState txn, Commit order) {
+        if (!txn.isDecided()) {
+            txn.order = order;
+            setDefinition(txn, order.definition());
+            witnessTimestamp(txn, order.micros());
+        }
     }
 
     /** Returns whether an entry of {@code txn} has received its part. */

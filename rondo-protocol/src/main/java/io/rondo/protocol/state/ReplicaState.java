@@ -192,7 +192,7 @@ public final class ReplicaState {
                 || !frontier.isAfter(getFrontier(range, token));
     }
 
-    /** Whether the dependency {@code id} is undecided, or unapplied and committed below {@code bound}, if there is one. */
+    /** Whether the dependency {@code id} is unapplied, and has committed or may commit below {@code bound}, if there is one. */
     public boolean isBlocking(RangeState range, long token, TxnId id, @Nullable Timestamp bound) {
         if (range.isSettled(id, token)) {
             return false;
@@ -203,7 +203,7 @@ public final class ReplicaState {
             return false;
         }
         if (txn == null || !txn.isDecided()) {
-            return true;
+            return txn == null || txn.order == null || bound == null || bound.isAfter(txn.order.getTimestamp());
         }
         return !txn.isInvalid() && (bound == null || bound.isAfter(txn.getTimestamp()));
     }
@@ -431,8 +431,7 @@ public final class ReplicaState {
     }
 
     public void saveAcceptance(TxnState txn, Acceptance value, @Nullable Definition definition) {
-        txn.accepted = value;
-        indexes.witnessTimestamp(txn, value.micros());
+        indexes.accept(txn, value);
         savePromise(txn, value.ballot(), definition);
     }
 

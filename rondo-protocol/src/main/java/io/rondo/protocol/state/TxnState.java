@@ -45,6 +45,10 @@ public final class TxnState {
     @Nullable
     Commit commit;
 
+    /** The order of an undecided transaction with an anchor. It is not journaled. */
+    @Nullable
+    Commit order;
+
     /** Present in the status {@code EXECUTED}. */
     private @Nullable StoreOutcome outcome;
 
@@ -145,6 +149,11 @@ public final class TxnState {
         return status == TxnStatus.COMMITTED ? commit : null;
     }
 
+    /** The timestamp and dependencies with which a transaction with an anchor commits, unless it becomes invalid. */
+    public @Nullable Commit getOrder() {
+        return order;
+    }
+
     /** Whether the engine knows no promise, acceptance or decision. */
     boolean hasOnlyVotes() {
         return status == TxnStatus.UNDECIDED && promised.isZero() && accepted == null;
@@ -215,6 +224,7 @@ public final class TxnState {
         advanceTo(next);
         decidedMicros = micros;
         accepted = null;
+        order = null;
         commit = null;
         definition = null;
     }

@@ -11,11 +11,32 @@ import java.util.List;
  * @param commands encoded, in execution order
  * @param hasMixedReplicaSets whether the commands need different replica sets. The coordinator then reveals no result before the
  *     outcome is stored, and the loss of a range drops only the commands that need it.
+ * @param anchorIndex the index of the anchor token, or {@link #NO_ANCHOR}. A transaction with an anchor commits only when a majority of
+ *     that token accepts its outcome, so that majority can decide it without any other range. See journal/anchors.md.
  */
 public record Definition(
-        TxnId id, long[] tokens, boolean[] isMember, List<byte[]> commands, boolean hasMixedReplicaSets) {
+        TxnId id,
+        long[] tokens,
+        boolean[] isMember,
+        List<byte[]> commands,
+        boolean hasMixedReplicaSets,
+        int anchorIndex) {
+    public static final int NO_ANCHOR = -1;
+
     public Definition(TxnId id, long[] tokens, boolean[] isMember, List<byte[]> commands) {
-        this(id, tokens, isMember, commands, false);
+        this(id, tokens, isMember, commands, false, NO_ANCHOR);
+    }
+
+    public boolean hasAnchor() {
+        return anchorIndex != NO_ANCHOR;
+    }
+
+    public long getAnchorToken() {
+        return tokens[anchorIndex];
+    }
+
+    public Definition withoutAnchor() {
+        return hasAnchor() ? new Definition(id, tokens, isMember, commands, hasMixedReplicaSets, NO_ANCHOR) : this;
     }
 
     public long countBytes() {

@@ -148,6 +148,7 @@ public record NodeConfig(
                 defaults.chunkBytes(),
                 maxRequests,
                 maxBatchCommands,
+                defaults.anchorUseRatio(),
                 defaults.maxInputBytes(),
                 Math.min(defaults.maxStateBytes(), halfHeapBytes / loopCount),
                 streamingBytesPerSecond,

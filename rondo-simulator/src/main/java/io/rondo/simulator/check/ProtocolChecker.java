@@ -3,6 +3,7 @@ package io.rondo.simulator.check;
 import static java.util.Objects.requireNonNull;
 
 import io.rondo.protocol.archive.LogEntry;
+import io.rondo.protocol.message.Commit;
 import io.rondo.protocol.ring.Loss;
 import io.rondo.protocol.ring.Ranges;
 import io.rondo.protocol.row.Write;
@@ -41,6 +42,7 @@ public final class ProtocolChecker {
     private final Ranges ranges;
     private final Trace trace;
     private final Map<TxnId, long[]> proposedTokens = new HashMap<>();
+    private final Map<TxnId, Commit> orders = new HashMap<>();
     private final Set<TxnId> invalidatedIds = new HashSet<>();
     /** The invalidations that precede a loss. Every later one is final. */
     private final Set<TxnId> revocableInvalidationIds = new HashSet<>();
@@ -124,7 +126,18 @@ public final class ProtocolChecker {
         invalidatedIds.add(id);
     }
 
+    /** Records the order of a transaction with an anchor, which counts as its commit once the outcome is decided. */
+    public void recordOrder(Commit order) {
+        if (orders.put(order.id(), order) != null) {
+            throw trace.createViolation(Invariant.AGREEMENT, order.id(), "was ordered twice");
+        }
+    }
+
     public void checkExecution(TxnId id, List<Effect> effects, List<byte[]> results) {
+        Commit order = orders.remove(id);
+        if (order != null && !results.isEmpty()) {
+            checkCommit(id, order.getTimestamp(), order.tokens(), order.dependencies());
+        }
         CommittedTransaction transaction = getCommit(id);
         if (!results.isEmpty() && lostInvalidationIds.contains(id)) {
             throw trace.createViolation(Invariant.AGREEMENT, id, "was invalidated, and executes with results");

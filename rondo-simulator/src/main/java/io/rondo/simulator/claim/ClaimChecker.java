@@ -25,6 +25,8 @@ public interface ClaimChecker {
     /** {@code replica} has derived a commit from replies, not from its journal. */
     default void onCommit(Replica replica, TxnId id, long micros, long[] tokens) {}
 
+    default void onAnchor(TxnId id, long token) {}
+
     default void onInvalidation(Replica replica, TxnId id) {}
 
     default void onExecution(Timestamp timestamp, List<Effect> effects) {}

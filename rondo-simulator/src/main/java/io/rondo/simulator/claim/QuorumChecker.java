@@ -8,6 +8,7 @@ import io.rondo.protocol.message.Invalidate;
 import io.rondo.protocol.message.Message;
 import io.rondo.protocol.message.OutcomeStored;
 import io.rondo.protocol.message.Refusal;
+import io.rondo.protocol.message.StoreOutcome;
 import io.rondo.protocol.message.Vote;
 import io.rondo.protocol.txn.Ballot;
 import io.rondo.protocol.txn.TxnId;
@@ -35,6 +36,7 @@ final class QuorumChecker implements ClaimChecker {
     private final Map<NodeRef, Long> yesVotePositions = new HashMap<>();
 
     private final Map<TxnId, Map<Ballot, Round>> rounds = new HashMap<>();
+    private final Map<TxnId, TxnRef> anchors = new HashMap<>();
     private final Set<TxnId> idsWithoutRecord = new HashSet<>();
     private final Set<NodeRef> storedOutcomes = new HashSet<>();
 
@@ -66,6 +68,7 @@ final class QuorumChecker implements ClaimChecker {
                         .forEach(part -> round.acceptances()
                                 .add(new NodeRef(sender.getNodeId(), new TxnRef(reply.id(), part.token()))));
             }
+            case StoreOutcome outcome -> checkAnchoredOutcome(sender, outcome);
             case OutcomeStored reply ->
                 LongStream.of(reply.tokens())
                         .forEach(token ->
@@ -93,8 +96,17 @@ final class QuorumChecker implements ClaimChecker {
     }
 
     @Override
+    public void onAnchor(TxnId id, long token) {
+        anchors.put(id, new TxnRef(id, token));
+    }
+
+    @Override
     public void onInvalidation(Replica replica, TxnId id) {
-        if (!idsWithoutRecord.contains(id)
+        boolean isWithdrawn = anchors.containsKey(id)
+                && replica.getNodeId() == id.getNodeId()
+                && !getRounds(id).containsKey(Ballot.OUTCOME);
+        if (!isWithdrawn
+                && !idsWithoutRecord.contains(id)
                 && getRounds(id).values().stream()
                         .noneMatch(round -> round.request().value().isInvalidation()
                                 && toRefs(id, round.request().tokens()).stream()
@@ -110,6 +122,18 @@ final class QuorumChecker implements ClaimChecker {
                 throw trace.createViolation(Invariant.REPLICATION, replica, "claims that a majority has stored", ref);
             }
         }
+    }
+
+    /** An outcome without results drops the commands after a loss. */
+    private void checkAnchoredOutcome(Replica sender, StoreOutcome outcome) {
+        TxnRef anchor = anchors.get(outcome.id());
+        if (anchor != null
+                && !outcome.results().isEmpty()
+                && getRounds(outcome.id()).values().stream()
+                        .noneMatch(round -> round.request().value().outcome() != null && isAccepted(round, anchor))) {
+            throw trace.createViolation(Invariant.QUORUMS, sender, "sends an outcome without a majority of", anchor);
+        }
+        anchors.remove(outcome.id());
     }
 
     private void recordYesVotes(int senderNodeId, Message message, long position) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.host.Event;
 import io.rondo.protocol.host.Observer;
+import io.rondo.protocol.message.Commit;
 import io.rondo.protocol.message.Outcome;
 import io.rondo.protocol.txn.Bound;
 import io.rondo.protocol.txn.Dependencies;
@@ -67,6 +68,19 @@ final class EngineObserver implements Observer {
         if (!loop.isReplaying()) {
             claims.reportStep(claim -> claim.onCommit(loop, id, timestamp.micros(), tokens));
         }
+        cluster.reportStep(process.getMachine(), Step.COMMIT);
+    }
+
+    @Override
+    public void onAnchored(TxnId id, long token) {
+        claims.reportStep(claim -> claim.onAnchor(id, token));
+    }
+
+    @Override
+    public void onOrdered(Commit order) {
+        trace.log(loop, "orders", order.id(), order.getTimestamp(), order.tokens(), order.dependencies());
+        checker.recordOrder(order);
+        claims.reportStep(claim -> claim.onCommit(loop, order.id(), order.micros(), order.tokens()));
         cluster.reportStep(process.getMachine(), Step.COMMIT);
     }
 

@@ -54,6 +54,8 @@ public record Parameters(
                 (int) random.nextLogUniform(100, 10_000),
                 random.choose(List.of(4, 1_000, 1_000, 1_000)),
                 random.choose(List.of(1, 3, 100, 100)),
+                // A ratio of 1 gives every multi-token transaction an anchor.
+                List.of(1, 2, 8).get((int) (roundMicros % 3)),
                 // Small enough for some batches in every fourth run.
                 latencyMicros % 4 == 0 ? 100 : Integer.MAX_VALUE,
                 // Reached in about every eighth run.

@@ -31,6 +31,8 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Range 0 is on the nodes 1, 2 and 3, and loses the first two for good. Range 1 keeps its majority. */
 class LossScenarioTest {
@@ -320,17 +322,21 @@ class LossScenarioTest {
         scenario.finishAfterLoss();
     }
 
-    @Test
-    void randomLoadAndFaultsEndWithEqualReplicasThatServe() {
+    /** With a ratio of 1, every multi-token transaction has an anchor, in the lost range or in the other. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 8})
+    void randomLoadAndFaultsEndWithEqualReplicasThatServe(int anchorUseRatio) {
         for (int seed = 0; seed < Integer.getInteger("rondo.lossSeeds", 60); seed++) {
             SplittableRandom random = new SplittableRandom(seed);
-            assertThatCode(() -> runRandomLoss(random)).as("seed %d", seed).doesNotThrowAnyException();
+            assertThatCode(() -> runRandomLoss(random, anchorUseRatio))
+                    .as("seed %d", seed)
+                    .doesNotThrowAnyException();
         }
     }
 
-    private static void runRandomLoss(SplittableRandom random) {
+    private static void runRandomLoss(SplittableRandom random, int anchorUseRatio) {
         NodeSet replicasOfB = REPLICAS_OF_B.get(random.nextInt(REPLICAS_OF_B.size()));
-        Scenario run = new Scenario(6, REPLICAS_OF_A, replicasOfB);
+        Scenario run = new Scenario(6, REPLICAS_OF_A, replicasOfB, Scenario.createAnchorSettings(anchorUseRatio));
         submitLoad(run, random, 1, 20);
         // The connections of the lost nodes end at different times.
         for (int count = random.nextInt(8); count > 0; count--) {

@@ -29,14 +29,17 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Batches whose commands need different replica sets. The healthy commands need only range 1, which never loses its majority. */
 class MixedBatchScenarioTest {
     private static final long TOKEN_B2 = TOKEN_B + 1;
     private static final long BACKLOG_MICROS = 150 * MILLISECOND;
+    private static final int NO_ANCHOR_RATIO = Integer.MAX_VALUE;
     private static final int[] REMAINING_NODE_IDS = {3, 4, 5, 6};
 
-    private final Scenario scenario = createScenario();
+    private final Scenario scenario = createScenario(NO_ANCHOR_RATIO);
     private final Interception proposals = scenario.observe(ofType(PreAccept.class));
 
     @Test
@@ -140,17 +143,20 @@ class MixedBatchScenarioTest {
         scenario.finish();
     }
 
-    @Test
-    void acknowledgedHealthyWritesSurviveARandomLoss() {
+    @ParameterizedTest
+    @ValueSource(ints = {8, NO_ANCHOR_RATIO})
+    void acknowledgedHealthyWritesSurviveARandomLoss(int anchorUseRatio) {
         for (int seed = 0; seed < Integer.getInteger("rondo.lossSeeds", 30); seed++) {
             SplittableRandom random = new SplittableRandom(seed);
-            assertThatCode(() -> runRandomLoss(random)).as("seed %d", seed).doesNotThrowAnyException();
+            assertThatCode(() -> runRandomLoss(random, anchorUseRatio))
+                    .as("seed %d", seed)
+                    .doesNotThrowAnyException();
         }
     }
 
     /** Each write has the contended token B, and a token of its own in one of the two ranges. */
-    private static void runRandomLoss(SplittableRandom random) {
-        Scenario run = createScenario();
+    private static void runRandomLoss(SplittableRandom random, int anchorUseRatio) {
+        Scenario run = createScenario(anchorUseRatio);
         IntStream.rangeClosed(1, 6).forEach(nodeId -> run.getMachine(nodeId).setExtraSyncMicros(80 * MILLISECOND));
         List<Operation> healthyWrites = new ArrayList<>();
         for (int remainingCount = random.nextInt(40, 80); remainingCount > 0; remainingCount--) {
@@ -208,7 +214,7 @@ class MixedBatchScenarioTest {
                 .toList();
     }
 
-    private static Scenario createScenario() {
-        return new Scenario(6, NodeSet.of(1, 2, 3), NodeSet.of(4, 5, 6));
+    private static Scenario createScenario(int anchorUseRatio) {
+        return new Scenario(6, NodeSet.of(1, 2, 3), NodeSet.of(4, 5, 6), Scenario.createAnchorSettings(anchorUseRatio));
     }
 }

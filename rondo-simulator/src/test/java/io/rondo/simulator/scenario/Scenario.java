@@ -405,6 +405,16 @@ final class Scenario {
     }
 
     static Settings createSettings(long maxStateBytes, long streamingBytesPerSecond) {
+        return createSettings(
+                maxStateBytes, streamingBytesPerSecond, Settings.createDefault().anchorUseRatio());
+    }
+
+    /** See {@link Settings#anchorUseRatio}. */
+    static Settings createAnchorSettings(int anchorUseRatio) {
+        return createSettings(Long.MAX_VALUE, STREAMING_BYTES_PER_SECOND, anchorUseRatio);
+    }
+
+    private static Settings createSettings(long maxStateBytes, long streamingBytesPerSecond, int anchorUseRatio) {
         return new Settings(
                 3 * SECOND,
                 2 * MILLISECOND,
@@ -415,6 +425,7 @@ final class Scenario {
                 500,
                 10_000,
                 1_000,
+                anchorUseRatio,
                 MAX_INPUT_BYTES,
                 maxStateBytes,
                 streamingBytesPerSecond,

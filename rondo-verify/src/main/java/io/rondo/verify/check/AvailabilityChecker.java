@@ -23,6 +23,9 @@ final class AvailabilityChecker {
     /** The time that nodes have to serve again after a fault has ended. */
     static final long RECOVERY_MICROS = 3_000_000;
 
+    /** The requests on the row of a drop, which is the anchor of its purchases. */
+    private static final Set<String> DROP_ROW_ACTIONS = Set.of("decrement", "read-drops");
+
     private static final double MAX_UNSERVED_SHARE = 0.01;
     private static final double MAX_UNREFUSED_SHARE = 0.05;
 
@@ -86,9 +89,11 @@ final class AvailabilityChecker {
         if (impaired.stream().map(history.zones()::get).distinct().count() <= 1) {
             return true;
         }
-        // In the other models, a transaction that is stuck on another range may block the token.
+        // A transaction that is stuck on another range may block any other token.
         Set<Integer> replicas = history.replicas().get(request.partitions().getFirst());
-        return (request.model() == Model.REGISTER || request.model() == Model.DELETION)
+        return (request.model() == Model.REGISTER
+                        || request.model() == Model.DELETION
+                        || DROP_ROW_ACTIONS.contains(request.action()))
                 && request.partitions().size() == 1
                 && replicas != null
                 && isMajority(

@@ -1,0 +1,84 @@
+package io.rondo.protocol.coordinator;
+
+import io.rondo.protocol.Settings;
+import io.rondo.protocol.ring.Ring;
+import io.rondo.protocol.runtime.Scheduler;
+import io.rondo.protocol.txn.Definition;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Selects the anchor of a transaction from the recent multi-token commands of this engine. An anchor costs a round trip and protects one
+ * token. So a transaction gets one only if a command combines a token with a far less used one, as a purchase in a drop does. See
+ * journal/anchors.md.
+ */
+final class AnchorSelector {
+    /** The number of tokens at which a counting interval ends early. */
+    private static final int MAX_TOKEN_COUNT = 4096;
+
+    private final Settings settings;
+    private final Ring ring;
+    private final Scheduler scheduler;
+
+    // The number of commands on each token, in the current counting interval and in the one before.
+    private Long2IntOpenHashMap useCounts = new Long2IntOpenHashMap();
+    private Long2IntOpenHashMap previousUseCounts = new Long2IntOpenHashMap();
+    private long intervalEndMicros;
+
+    AnchorSelector(Settings settings, Ring ring, Scheduler scheduler) {
+        this.settings = settings;
+        this.ring = ring;
+        this.scheduler = scheduler;
+    }
+
+    /** Counts the commands of {@code batch}, and returns the {@link Definition#anchorIndex} of their transaction on {@code tokens}. */
+    int selectAnchorIndex(long[] tokens, List<Request> batch) {
+        if (tokens.length == 1 || !ring.getFeatureLevel().supportsRelease07() || hasOneReplicaSet(tokens[0])) {
+            return Definition.NO_ANCHOR;
+        }
+        startIntervalIfDue();
+        for (Request request : batch) {
+            for (long token : request.command.getTokens()) {
+                useCounts.addTo(token, 1);
+            }
+        }
+        int anchorIndex = Definition.NO_ANCHOR;
+        int anchorUseCount = 0;
+        for (Request request : batch) {
+            long[] commandTokens = request.command.getTokens();
+            int minUseCount = Integer.MAX_VALUE;
+            for (long token : commandTokens) {
+                minUseCount = Math.min(minUseCount, getUseCount(token));
+            }
+            for (long token : commandTokens) {
+                int useCount = getUseCount(token);
+                if (useCount > anchorUseCount && useCount / minUseCount >= settings.anchorUseRatio()) {
+                    anchorUseCount = useCount;
+                    anchorIndex = Arrays.binarySearch(tokens, token);
+                }
+            }
+        }
+        return anchorIndex;
+    }
+
+    /** Whether every node replicates {@code token}, so that no range can fail without it. */
+    private boolean hasOneReplicaSet(long token) {
+        return ring.getShards(ring.getRange(token)).voters().size() == ring.getMemberCount();
+    }
+
+    private int getUseCount(long token) {
+        return useCounts.get(token) + previousUseCounts.get(token);
+    }
+
+    private void startIntervalIfDue() {
+        long nowMicros = scheduler.getNowMicros();
+        if (nowMicros < intervalEndMicros && useCounts.size() < MAX_TOKEN_COUNT) {
+            return;
+        }
+        long intervalMicros = settings.requestTimeoutMicros() / 2;
+        previousUseCounts = nowMicros < intervalEndMicros + intervalMicros ? useCounts : new Long2IntOpenHashMap();
+        useCounts = new Long2IntOpenHashMap();
+        intervalEndMicros = nowMicros + intervalMicros;
+    }
+}

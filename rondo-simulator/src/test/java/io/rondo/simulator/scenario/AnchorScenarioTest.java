@@ -1,0 +1,63 @@
+package io.rondo.simulator.scenario;
+
+import static io.rondo.simulator.scenario.Scenario.MILLISECOND;
+import static io.rondo.simulator.scenario.Scenario.SECOND;
+import static io.rondo.simulator.scenario.Scenario.TOKEN_A;
+import static io.rondo.simulator.scenario.Scenario.TOKEN_B;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rondo.protocol.message.Accept;
+import io.rondo.protocol.ring.NodeSet;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** A drop on token A. Half of the buyers are in the range of B. Node 7 replicates nothing. */
+class AnchorScenarioTest {
+    private static final int BUYER_COUNT = 200;
+
+    private final Scenario scenario = new Scenario(7, NodeSet.of(1, 2, 3), NodeSet.of(4, 5, 6));
+
+    static IntStream listSeeds() {
+        return IntStream.range(0, 20);
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void dropOutlivesTheOutageOfAnotherRangeAndOfItsCoordinators(int seed) {
+        submitPurchases(1, 2, 7);
+        scenario.runFor(new SplittableRandom(seed).nextLong(5 * MILLISECOND));
+        IntStream.of(1, 4, 5, 7).forEach(scenario::crash);
+        scenario.runFor(SECOND / 2);
+
+        scenario.awaitSuccess(scenario.append(2, TOKEN_A, TOKEN_A + 1));
+        IntStream.rangeClosed(0, BUYER_COUNT)
+                .forEach(index -> scenario.awaitSuccess(scenario.read(3, TOKEN_A + index)));
+        scenario.finish();
+    }
+
+    @Test
+    void purchasesReturnToOneRoundTripAfterTheDrop() {
+        Interception outcomes =
+                scenario.observe(packet -> packet.payload() instanceof Accept accept && accept.tokens().length == 1);
+        submitPurchases(1);
+        scenario.runFor(SECOND);
+        assertThat(outcomes.hasPackets()).isTrue();
+        scenario.runFor(3 * SECOND);
+        Interception accepts = scenario.observe(Packets.ofType(Accept.class));
+        scenario.awaitSuccess(scenario.append(1, TOKEN_A, TOKEN_B));
+
+        assertThat(accepts.hasPackets()).isFalse();
+        scenario.finish();
+    }
+
+    private void submitPurchases(int... nodeIds) {
+        for (int index = 1; index <= BUYER_COUNT; index++) {
+            scenario.append(nodeIds[index % nodeIds.length], TOKEN_A, TOKEN_B + index);
+            scenario.append(nodeIds[index % nodeIds.length], TOKEN_A, TOKEN_A + index);
+            scenario.runFor(MILLISECOND / 5);
+        }
+    }
+}
