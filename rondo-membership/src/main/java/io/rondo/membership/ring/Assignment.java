@@ -4,6 +4,7 @@ import io.rondo.membership.state.Move;
 import io.rondo.protocol.ring.NodeSet;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -43,10 +44,10 @@ record Assignment(List<NodeSet> current, List<NodeSet> goals) {
     Assignment balanceLoops(List<Owner> owners) {
         int zoneCount = (int) owners.stream().map(Owner::zone).distinct().count();
         List<int[]> ownersByZone = owners.stream()
-                .collect(Collectors.groupingBy(Owner::zone, Collectors.mapping(Owner::id, Collectors.toSet())))
+                .collect(Collectors.groupingBy(Owner::zone, Collectors.toMap(Owner::id, Owner::weight)))
                 .values()
                 .stream()
-                .map(nodeIds -> balanceZone(nodeIds, zoneCount))
+                .map(weightsByNode -> balanceZone(weightsByNode, zoneCount))
                 .toList();
         return new Assignment(
                 current,
@@ -58,7 +59,8 @@ record Assignment(List<NodeSet> current, List<NodeSet> goals) {
                         .toList());
     }
 
-    private int[] balanceZone(Set<Integer> nodeIds, int zoneCount) {
+    private int[] balanceZone(Map<Integer, Double> weightsByNode, int zoneCount) {
+        Set<Integer> nodeIds = weightsByNode.keySet();
         int[] plannedOwners = goals.stream()
                 .mapToInt(replicas -> findOwner(replicas, nodeIds))
                 .toArray();
@@ -67,7 +69,7 @@ record Assignment(List<NodeSet> current, List<NodeSet> goals) {
                         ? plannedOwners[range]
                         : findOwner(current.get(range), nodeIds))
                 .toArray();
-        return LoopBalancer.balanceOwners(currentOwners, plannedOwners, zoneCount);
+        return LoopBalancer.balanceOwners(currentOwners, plannedOwners, weightsByNode, zoneCount);
     }
 
     private static int findOwner(NodeSet replicas, Set<Integer> nodeIds) {

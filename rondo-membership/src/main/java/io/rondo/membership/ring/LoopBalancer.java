@@ -5,6 +5,8 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
 
 /**
@@ -27,11 +29,13 @@ final class LoopBalancer {
     private final int[] currentOwners;
     private final int[] plannedOwners;
     private final int[] owners;
+    private final Map<Integer, Double> weightsByNode;
     private final int[][] loopsByRange;
     private final IntSet receivers = new IntOpenHashSet();
     private final Int2ObjectMap<LoopLoad> loadsByNode = new Int2ObjectOpenHashMap<>();
 
-    LoopBalancer(int[] currentOwners, int[] plannedOwners) {
+    LoopBalancer(int[] currentOwners, int[] plannedOwners, Map<Integer, Double> weightsByNode) {
+        this.weightsByNode = weightsByNode;
         this.plannedOwners = plannedOwners;
         this.currentOwners = currentOwners;
         this.owners = plannedOwners.clone();
@@ -50,8 +54,9 @@ final class LoopBalancer {
     }
 
     /** Returns {@code plannedOwners} after exchanges of two ranges that lower the cost. All arrays hold a node ID for each range. */
-    static int[] balanceOwners(int[] currentOwners, int[] plannedOwners, int zoneCount) {
-        LoopBalancer balancer = new LoopBalancer(currentOwners, plannedOwners);
+    static int[] balanceOwners(
+            int[] currentOwners, int[] plannedOwners, Map<Integer, Double> weightsByNode, int zoneCount) {
+        LoopBalancer balancer = new LoopBalancer(currentOwners, plannedOwners, weightsByNode);
         balancer.runExchanges(zoneCount);
         return balancer.owners;
     }
@@ -103,7 +108,7 @@ final class LoopBalancer {
         return bestRange != range && exchangeRanges(range, bestRange) < 0;
     }
 
-    /** The substitute comes from another receiver, from the same donor, or from a node that has more ranges than that donor. */
+    /** The substitute comes from another receiver, from the same donor, or from a node of its weight that has more ranges. */
     private boolean canReceiveInstead(int movedRange, int substitute) {
         if (!isMoved(movedRange) || isMoved(substitute)) {
             return isMoved(movedRange);
@@ -114,7 +119,8 @@ final class LoopBalancer {
                         && loadsByNode.containsKey(donor)
                         && !receivers.contains(owners[substitute])
                         && getLoad(substitute).getRangeCount()
-                                > loadsByNode.get(donor).getRangeCount());
+                                > loadsByNode.get(donor).getRangeCount()
+                        && Objects.equals(weightsByNode.get(donor), weightsByNode.get(owners[substitute])));
     }
 
     /** Returns the change of the cost. */

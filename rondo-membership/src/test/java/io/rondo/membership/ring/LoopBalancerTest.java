@@ -2,6 +2,7 @@ package io.rondo.membership.ring;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -16,7 +17,7 @@ class LoopBalancerTest {
                 .map(range -> range % ZONE_COUNT == 0 ? LoopBalancer.NO_OWNER : 1)
                 .toArray();
 
-        long comparisonCount = new LoopBalancer(new int[RANGE_COUNT], plannedOwners).runExchanges(ZONE_COUNT);
+        long comparisonCount = new LoopBalancer(new int[RANGE_COUNT], plannedOwners, Map.of()).runExchanges(ZONE_COUNT);
 
         assertThat(comparisonCount).isBetween(1L, 50L * RANGE_COUNT);
     }
