@@ -29,12 +29,13 @@ record Assignment(List<NodeSet> current, List<NodeSet> goals) {
     double computeImbalance(List<Owner> owners) {
         Int2IntOpenHashMap counts = countRanges(goals);
         return owners.stream().collect(Collectors.groupingBy(Owner::zone)).values().stream()
-                .flatMap(zone -> ZoneQuota.computeShares(
-                        zone,
-                        zone.stream().mapToInt(owner -> counts.get(owner.id())).sum(),
-                        goals.size())
-                        .int2DoubleEntrySet()
-                        .stream())
+                .flatMap(zone -> new ZoneQuota(
+                                zone,
+                                zone.stream()
+                                        .mapToInt(owner -> counts.get(owner.id()))
+                                        .sum(),
+                                goals.size())
+                        .computeShares().int2DoubleEntrySet().stream())
                 .mapToDouble(share -> Math.abs(counts.get(share.getIntKey()) / share.getDoubleValue() - 1))
                 .max()
                 .orElseThrow();

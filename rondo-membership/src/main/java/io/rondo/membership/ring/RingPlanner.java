@@ -73,7 +73,10 @@ public final class RingPlanner {
         Int2IntOpenHashMap counts = Assignment.countRanges(current);
         this.deficits = rules.computeQuotas(current.size(), counts);
         if (!rules.areZonesIndependent()) {
-            deficits.forEach((nodeId, quota) -> tolerances.put(nodeId.intValue(), (int) (tolerance * quota)));
+            // A node whose weight entitles it to every range gets them all, or the others of its zone would exceed
+            // their shares.
+            deficits.forEach((nodeId, quota) ->
+                    tolerances.put(nodeId.intValue(), quota == current.size() ? 0 : (int) (tolerance * quota)));
         }
         deficits.replaceAll((nodeId, quota) -> quota - counts.get(nodeId.intValue()));
     }

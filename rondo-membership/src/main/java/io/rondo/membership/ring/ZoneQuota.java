@@ -13,29 +13,41 @@ final class ZoneQuota {
     private static final double ROUNDING_ERROR = 1e-6;
 
     private final List<Owner> owners;
+    private final List<Owner> heaviestFirst;
     private final double totalWeight;
+    private final int rangeCount;
     private int replicaCount;
 
-    ZoneQuota(List<Owner> owners, int replicaCount) {
+    ZoneQuota(List<Owner> owners, int replicaCount, int rangeCount) {
         this.owners = owners;
+        this.rangeCount = rangeCount;
+        this.heaviestFirst = owners.stream()
+                .sorted(Comparator.comparing(Owner::weight).reversed())
+                .toList();
         this.totalWeight = owners.stream().mapToDouble(Owner::weight).sum();
         this.replicaCount = replicaCount;
     }
 
     /** The exact shares by node ID. What exceeds {@code rangeCount} on one node goes to the others. */
-    static Int2DoubleMap computeShares(List<Owner> owners, int replicaCount, int rangeCount) {
+    Int2DoubleMap computeShares() {
         Int2DoubleMap shares = new Int2DoubleOpenHashMap();
-        double remainingCount = replicaCount;
-        double remainingWeight = owners.stream().mapToDouble(Owner::weight).sum();
-        for (Owner owner : owners.stream()
-                .sorted(Comparator.comparing(Owner::weight).reversed())
-                .toList()) {
-            double share = Math.min(rangeCount, remainingCount * owner.weight() / remainingWeight);
-            shares.put(owner.id(), share);
-            remainingCount -= share;
+        double rangesPerWeight = computeRangesPerWeight();
+        owners.forEach(owner -> shares.put(owner.id(), Math.min(rangeCount, rangesPerWeight * owner.weight())));
+        return shares;
+    }
+
+    /** For the nodes that have less than every range. */
+    private double computeRangesPerWeight() {
+        int remainingCount = replicaCount;
+        double remainingWeight = totalWeight;
+        for (Owner owner : heaviestFirst) {
+            if (remainingCount * owner.weight() / remainingWeight <= rangeCount + ROUNDING_ERROR) {
+                break;
+            }
+            remainingCount -= rangeCount;
             remainingWeight -= owner.weight();
         }
-        return shares;
+        return remainingCount / remainingWeight;
     }
 
     int getReplicaCount() {
@@ -43,7 +55,7 @@ final class ZoneQuota {
     }
 
     /** Adds a replica, unless the zone has {@code maxPerRange} of each range, or each of its nodes has every range. */
-    boolean tryAddReplica(int rangeCount, int maxPerRange) {
+    boolean tryAddReplica(int maxPerRange) {
         if (replicaCount >= rangeCount * Math.min(maxPerRange, owners.size())) {
             return false;
         }
@@ -53,7 +65,7 @@ final class ZoneQuota {
 
     /** The replicas of a node with {@code weight}, rounded down. */
     int computeLowestQuota(double weight) {
-        return roundDown(replicaCount * weight / totalWeight);
+        return roundDown(weight * computeRangesPerWeight());
     }
 
     int getNextNodeId() {
@@ -64,8 +76,8 @@ final class ZoneQuota {
      * Rounds each share down. The remainder goes first to nodes without a range, then to nodes that have it already or receive ranges in
      * any case.
      */
-    void distribute(int rangeCount, Int2IntOpenHashMap currentCounts, Map<Integer, Integer> quotas) {
-        Int2DoubleMap shares = computeShares(owners, replicaCount, rangeCount);
+    void distribute(Int2IntOpenHashMap currentCounts, Map<Integer, Integer> quotas) {
+        Int2DoubleMap shares = computeShares();
         int remainder = replicaCount
                 - shares.values().doubleStream().mapToInt(ZoneQuota::roundDown).sum();
         Comparator<Owner> order = Comparator.<Owner, Boolean>comparing(owner -> roundDown(shares.get(owner.id())) > 0)

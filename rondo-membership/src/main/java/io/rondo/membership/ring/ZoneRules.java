@@ -75,7 +75,8 @@ final class ZoneRules {
                         nodes.stream()
                                 .sorted(Comparator.comparing(Owner::id, byCurrentCount))
                                 .toList(),
-                        nodesByZone.size() <= replicaCount ? rangeCount : 0))
+                        nodesByZone.size() <= replicaCount ? rangeCount : 0,
+                        rangeCount))
                 .toList();
         PriorityQueue<ZoneQuota> queue =
                 new PriorityQueue<>(Comparator.<ZoneQuota>comparingInt(zone -> zone.computeLowestQuota(maxWeight))
@@ -85,13 +86,13 @@ final class ZoneRules {
                 - zones.stream().mapToInt(ZoneQuota::getReplicaCount).sum();
         while (unassignedCount > 0) {
             ZoneQuota zone = queue.remove();
-            if (zone.tryAddReplica(rangeCount, maxPerZone)) {
+            if (zone.tryAddReplica(maxPerZone)) {
                 unassignedCount--;
                 queue.add(zone);
             }
         }
         Map<Integer, Integer> quotas = new TreeMap<>();
-        zones.forEach(zone -> zone.distribute(rangeCount, currentCounts, quotas));
+        zones.forEach(zone -> zone.distribute(currentCounts, quotas));
         return quotas;
     }
 }

@@ -138,6 +138,12 @@ class RingPlannerTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"-246", "40", "2510"})
+    void keepsWeightsThroughLoopBalancingAndSaturation(long seed) {
+        rangesAreProportionalToWeights(seed);
+    }
+
     @Test
     void weightBeyondEveryRangeIsSharedByTheOtherNodes() {
         PlannedRing ring = PlannedRing.create(5, 1, 3).withWeights(nodeId -> nodeId == 1 ? 100 : nodeId == 2 ? 2 : 1);
@@ -179,12 +185,13 @@ class RingPlannerTest {
         assertThat(countZones(state, metadataReplicas)).isEqualTo(Math.min(metadataReplicas.size(), zones.size()));
         Map<Integer, Long> counts = ring.countRanges();
         for (List<Node> zone : zones.values()) {
-            Int2DoubleMap shares = ZoneQuota.computeShares(
-                    Owner.listOwners(zone),
-                    zone.stream()
-                            .mapToInt(node -> counts.get(node.id()).intValue())
-                            .sum(),
-                    RANGE_COUNT);
+            Int2DoubleMap shares = new ZoneQuota(
+                            Owner.listOwners(zone),
+                            zone.stream()
+                                    .mapToInt(node -> counts.get(node.id()).intValue())
+                                    .sum(),
+                            RANGE_COUNT)
+                    .computeShares();
             assertThat(zone)
                     .as("%s", counts)
                     .allMatch(node ->
