@@ -92,6 +92,11 @@ final class LoopGroup implements StorageHost {
     }
 
     @Override
+    public long getLoopCpuNanos() {
+        return engineLoops.stream().mapToLong(EventLoop::getCpuNanos).sum();
+    }
+
+    @Override
     public void executeLargeRead(Runnable read, Executor fallback) {
         lowPriority.executeRead(read);
     }

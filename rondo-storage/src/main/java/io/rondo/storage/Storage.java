@@ -4,6 +4,7 @@ import io.rondo.protocol.api.DiskPressure;
 import io.rondo.protocol.host.Journal;
 import io.rondo.protocol.host.RowStore;
 import io.rondo.protocol.host.StorageUsage;
+import io.rondo.storage.budget.BackgroundBudget;
 import io.rondo.storage.journal.DirectWriter;
 import io.rondo.storage.journal.DiskDirectory;
 import io.rondo.storage.journal.JournalHost;
@@ -55,6 +56,7 @@ public final class Storage implements Closeable {
     private final StorageHost host;
     private final int loopCount;
     private final DiskDelay diskDelay = new DiskDelay();
+    private final BackgroundBudget backgroundBudget;
     private final Committer committer;
     private final Worker maintainer;
     private final Worker rowWriter;
@@ -81,6 +83,8 @@ public final class Storage implements Closeable {
     private Storage(StorageOptions options, StorageHost host) throws IOException {
         this.host = host;
         loopCount = options.loopCount();
+        backgroundBudget = new BackgroundBudget(
+                Math.min(loopCount, Runtime.getRuntime().availableProcessors()), host::getLoopCpuNanos);
         maintainer = new Worker(createThreadBuilder().name("journal-segments"), this::maintainSegments);
         rowWriter = new Worker(createThreadBuilder().name("row-writer"), this::writeRows);
         spaceChecker = new Worker(createThreadBuilder().name("disk-space"), this::checkSpace);
@@ -193,6 +197,10 @@ public final class Storage implements Closeable {
         return rows.getRowStore(loopIndex).getDirectReader();
     }
 
+    public BackgroundBudget getBackgroundBudget() {
+        return backgroundBudget;
+    }
+
     public DiskDelay getDiskDelay() {
         return diskDelay;
     }
@@ -265,6 +273,7 @@ public final class Storage implements Closeable {
         }
         RowWriter.Progress progress = rows.getWriter().runStep();
         if (progress == RowWriter.Progress.ADVANCED) {
+            backgroundBudget.chargeThread();
             diskDelay.delayWrite();
         }
         if (progress == RowWriter.Progress.IDLE) {
@@ -280,6 +289,8 @@ public final class Storage implements Closeable {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+        backgroundBudget.sampleLoad();
+        backgroundBudget.setUrgency(rows.getCompactionUrgency());
         if (getUsage().pressure() != DiskPressure.NONE) {
             compactor.requestWork();
         }
@@ -380,7 +391,7 @@ public final class Storage implements Closeable {
 
         @Override
         public void executeScan(Runnable task) {
-            scanThreads.execute(task);
+            scanThreads.execute(() -> backgroundBudget.runTask(task));
         }
 
         @Override
@@ -391,11 +402,17 @@ public final class Storage implements Closeable {
         @Override
         public void pauseIfDue() {
             host.pauseIfDue();
+            backgroundBudget.pauseTaskIfDue();
+        }
+
+        @Override
+        public BackgroundBudget getBackgroundBudget() {
+            return backgroundBudget;
         }
 
         @Override
         public void executeImport(Runnable task) {
-            importThreads.execute(task);
+            importThreads.execute(() -> backgroundBudget.runTask(task));
         }
 
         @Override

@@ -10,6 +10,11 @@ public interface StorageHost {
     /** Makes an event loop poll its engine, because its synced journal position has risen. */
     void wakeLoop(int loopIndex);
 
+    /** The total CPU time of the event loops, from which background work derives its budget. */
+    default long getLoopCpuNanos() {
+        return 0;
+    }
+
     /** Runs a client's large read. A host that has no threads of low priority passes it to {@code fallback}. */
     default void executeLargeRead(Runnable read, Executor fallback) {
         fallback.execute(read);

@@ -6,6 +6,7 @@ import io.netty.util.concurrent.FastThreadLocalThread;
 import io.rondo.storage.linux.SystemCall;
 import io.rondo.storage.table.DirectReader;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -96,6 +97,11 @@ public final class EventLoop implements Loop {
     /** The total duration of the iterations that took several milliseconds. Thread-safe. */
     public long getStallNanos() {
         return pacer.getStallNanos();
+    }
+
+    /** The CPU time of this loop, or 0 unless it is running. Thread-safe. */
+    public long getCpuNanos() {
+        return Math.max(0, ManagementFactory.getThreadMXBean().getThreadCpuTime(thread.threadId()));
     }
 
     /** The Netty side of this loop, for channels and timers. */

@@ -40,7 +40,8 @@ final class CompactionPacer {
     private final AtomicLong resumeNanos;
 
     private volatile long bytesPerSecond;
-    private volatile long pressureBytesPerSecond;
+    private volatile int pressureFactor = 1;
+    private volatile long backlog;
     private volatile long maxBytesPerSecond = Long.MAX_VALUE;
     private long windowStartNanos;
     private long windowBytes;
@@ -55,17 +56,24 @@ final class CompactionPacer {
     }
 
     long getBytesPerSecond() {
-        return Math.min(Math.max(bytesPerSecond, pressureBytesPerSecond), maxBytesPerSecond);
+        return Math.min(Math.max(bytesPerSecond, pressureFactor * minBytesPerSecond), maxBytesPerSecond);
+    }
+
+    /**
+     * The factor by which compactions need more CPU time than the least. It doubles with every second flush that arrives while level 0 is
+     * due, so it settles where compactions keep up.
+     */
+    double getUrgency() {
+        return Math.max(pressureFactor, Math.pow(2, (backlog - DatabaseOptions.LEVEL0_FILES) / 2.0));
     }
 
     /** Pressure raises the rate. Compactions still need a second to take {@code freeBytes}, so they can be aborted in time. */
     void setDiskSpace(DiskPressure pressure, long freeBytes) {
-        pressureBytesPerSecond = minBytesPerSecond
-                * switch (pressure) {
-                    case NONE -> 1;
-                    case MODERATE -> 4;
-                    case HIGH, CRITICAL -> 32;
-                };
+        pressureFactor = switch (pressure) {
+            case NONE -> 1;
+            case MODERATE -> 4;
+            case HIGH, CRITICAL -> 32;
+        };
         maxBytesPerSecond = Math.max(freeBytes, MIN_BYTES_PER_SECOND_AND_LOOP);
     }
 
@@ -103,6 +111,7 @@ final class CompactionPacer {
     }
 
     void adjustRate(long backlog) {
+        this.backlog = backlog;
         long baseRate = Math.max(minBytesPerSecond, RATE_PER_INGESTION_RATE * ingestedBytesPerSecond);
         bytesPerSecond = baseRate << Math.clamp(backlog - USUAL_BACKLOG, 0, MAX_DOUBLINGS);
     }

@@ -1,5 +1,6 @@
 package io.rondo.storage.rows;
 
+import io.rondo.storage.budget.BackgroundBudget;
 import java.io.IOException;
 
 /** Schedules the work of a {@link SharedRowStore}, and tells it the state of the journal. */
@@ -20,6 +21,9 @@ public interface RowStoreHost {
 
     /** Called between the parts of a read, which may pause there. */
     default void pauseIfDue() {}
+
+    /** What scans, imports and compactions draw on. */
+    BackgroundBudget getBackgroundBudget();
 
     /** Runs a task that writes a sorted file or removes damage. Reads must not wait behind it. */
     void executeImport(Runnable task);

@@ -148,6 +148,11 @@ public final class SharedRowStore implements FlushTracker, AutoCloseable {
         return database.getProperty("rocksdb.total-sst-files-size");
     }
 
+    /** See {@link CompactionPacer#getUrgency}. */
+    public double getCompactionUrgency() {
+        return database.getPacer().getUrgency();
+    }
+
     public long getPendingCompactionBytes() throws IOException {
         return database.getPendingCompactionBytes();
     }

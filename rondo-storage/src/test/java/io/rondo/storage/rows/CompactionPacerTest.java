@@ -2,6 +2,7 @@ package io.rondo.storage.rows;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rondo.protocol.api.DiskPressure;
 import java.time.Duration;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -34,6 +35,15 @@ class CompactionPacerTest {
         assertThat(pacer.getBytesPerSecond()).isEqualTo(60_000_000);
         pacer.adjustRate(CompactionPacer.USUAL_BACKLOG + 2);
         assertThat(pacer.getBytesPerSecond()).isEqualTo(240_000_000);
+    }
+
+    @Test
+    void urgencyFollowsTheBacklogAndTheDiskPressure() {
+        assertThat(pacer.getUrgency()).isEqualTo(1);
+        pacer.adjustRate(DatabaseOptions.LEVEL0_FILES + 6);
+        assertThat(pacer.getUrgency()).isEqualTo(8);
+        pacer.setDiskSpace(DiskPressure.HIGH, FLUSH_BYTES);
+        assertThat(pacer.getUrgency()).isEqualTo(32);
     }
 
     private long computeBacklog(int level0FileCount, long... levelFlushCounts) {

@@ -3,6 +3,7 @@ package io.rondo.storage.rows;
 import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Page;
 import io.rondo.protocol.row.Span;
+import io.rondo.storage.budget.BackgroundBudget;
 import io.rondo.storage.linux.AioContext;
 import io.rondo.storage.table.DirectReader;
 import java.io.IOException;
@@ -19,6 +20,7 @@ import org.rocksdb.RocksDB;
 
 /** A row store over a real database, with a small cache. The test's thread runs all its tasks. */
 final class RowStoreFixture implements RowStoreHost, AutoCloseable {
+    private final BackgroundBudget backgroundBudget = new BackgroundBudget(1, () -> 0);
     final List<Runnable> tasks = Collections.synchronizedList(new ArrayList<>());
     long syncedPosition;
     int syncRequestCount;
@@ -122,6 +124,11 @@ final class RowStoreFixture implements RowStoreHost, AutoCloseable {
                         .append('#')
                         .append(Arrays.hashCode(row.value())));
         return text.toString();
+    }
+
+    @Override
+    public BackgroundBudget getBackgroundBudget() {
+        return backgroundBudget;
     }
 
     @Override
