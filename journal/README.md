@@ -56,6 +56,7 @@ versions are measured against it.
 - [Bounding the memory of reads](read-memory.md)
 - [Scans that cost their own table](table-scans.md)
 - [Reclaiming expired rows](reclamation.md)
+- [Expiry in compactions](local-expiry.md)
 - [The simulator](simulator.md)
 - [Driver models in the simulator](driver-models.md)
 - [A joiner's load](slow-start.md)

@@ -1,5 +1,7 @@
 # Reclaiming expired rows
 
+[Expiry in compactions](local-expiry.md) has since replaced most of this design.
+
 ## Problem
 
 The sweep deleted 64 partitions every 100 ms, each in its own transaction. A few thousand expiring keys a second outran it for good. And

@@ -42,7 +42,7 @@ wrong: it differs between retries after `now()` or a schema change. The statemen
 its syntax tree, so a release that changes those records turns a retry across the upgrade into a "different statement"
 error. It is still not applied twice, and the status query still answers.
 
-**A sweep, not a compaction filter** ([reclamation](reclamation.md)). A filter would delete at different times on different replicas, by the local
+**A sweep, not a compaction filter** ([reclamation](reclamation.md)), until [release 0.7.0](local-expiry.md). A filter would delete at different times on different replicas, by the local
 clock, and the scrub would report the difference. The sweep submits commands, which judge expiry by the commit
 timestamp. It uses point deletions, and an interval deletion only for 64 adjacent rows or more, on the
 expectation (not measured) that millions of small range tombstones would slow reads.

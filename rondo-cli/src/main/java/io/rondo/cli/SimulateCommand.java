@@ -34,7 +34,7 @@ final class SimulateCommand implements Callable<Integer> {
     @Option(names = "--ring-changes", description = "Also run membership, and add, remove and wipe nodes.")
     private boolean hasRingChanges;
 
-    @Option(names = "--cql", description = "Send CQL statements with request IDs and TTLs, and run the sweep.")
+    @Option(names = "--cql", description = "Send CQL statements with request IDs and TTLs, and remove expired data.")
     private boolean hasCql;
 
     @Option(

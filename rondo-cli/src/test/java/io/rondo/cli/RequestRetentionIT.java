@@ -14,6 +14,7 @@ import com.datastax.oss.driver.api.core.servererrors.InvalidQueryException;
 import com.datastax.oss.driver.api.core.uuid.Uuids;
 import io.rondo.server.format.Json;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -46,7 +47,12 @@ class RequestRetentionIT {
             try (CqlSession session = source.connect(1)) {
                 createWallets(session);
                 deposit(session, deletedId, 0);
+                flushRows(session);
                 await().atMost(TestCluster.TIMEOUT).untilAsserted(() -> assertIsUnknown(session, deletedId));
+                session.execute("DROP TABLE game.padding");
+                for (int nodeNumber = 1; nodeNumber <= 3; nodeNumber++) {
+                    awaitCompactedRows(source, nodeNumber);
+                }
 
                 source.run("heal");
                 awaitCorrectDate(session);
@@ -289,6 +295,19 @@ class RequestRetentionIT {
         for (int player = 0; player < PLAYER_COUNT; player++) {
             session.execute("INSERT INTO game.wallets (player, coins) VALUES (?, 0)", player);
         }
+    }
+
+    /** Only outcomes in table files are removed, so this fills the write buffers. */
+    private static void flushRows(CqlSession session) {
+        session.execute("CREATE TABLE game.padding (id int PRIMARY KEY, bytes blob)");
+        for (int id = 0; id < 40; id++) {
+            session.execute("INSERT INTO game.padding (id, bytes) VALUES (?, ?)", id, ByteBuffer.allocate(100_000));
+        }
+    }
+
+    private static void awaitCompactedRows(TestCluster cluster, int nodeNumber) {
+        await().atMost(TestCluster.TIMEOUT)
+                .until(() -> cluster.readMetric(nodeNumber, "rondo_row_disk_bytes") < 100_000);
     }
 
     private static void assertIsUnknown(CqlSession session, UUID id) {

@@ -2,6 +2,8 @@ package io.rondo.protocol;
 
 import io.rondo.protocol.admission.AdmissionController;
 import io.rondo.protocol.admission.Capacity;
+import io.rondo.protocol.api.Callback;
+import io.rondo.protocol.api.Command;
 import io.rondo.protocol.api.CommandDecoder;
 import io.rondo.protocol.archive.ArchiveSource;
 import io.rondo.protocol.backup.BackupSource;
@@ -9,12 +11,14 @@ import io.rondo.protocol.backup.VoteHold;
 import io.rondo.protocol.barrier.BarrierRounds;
 import io.rondo.protocol.barrier.Checkpointer;
 import io.rondo.protocol.barrier.Completion;
+import io.rondo.protocol.barrier.ExpiryBounds;
 import io.rondo.protocol.catchup.CatchUp;
 import io.rondo.protocol.catchup.CatchUpSource;
 import io.rondo.protocol.catchup.RowRepair;
 import io.rondo.protocol.coordinator.Batcher;
 import io.rondo.protocol.coordinator.Coordinator;
 import io.rondo.protocol.execution.Executor;
+import io.rondo.protocol.execution.GarbageRemoval;
 import io.rondo.protocol.execution.OutcomeReplicator;
 import io.rondo.protocol.execution.RowSource;
 import io.rondo.protocol.host.Host;
@@ -112,6 +116,7 @@ final class Components {
     final VoteHold voteHold;
     final Maintenance maintenance;
     final Scrubber scrubber;
+    final ExpiryBounds expiryBounds;
     final MemoryGuard memoryGuard;
     final CachePrefetcher prefetcher;
 
@@ -227,7 +232,9 @@ final class Components {
                 waits,
                 decisions,
                 host.largeInputLocks(),
-                host.largeRowTokens());
+                host.largeRowTokens(),
+                host.expiryRules(),
+                new GarbageRemoval(host.expiryRules(), this::submitLater));
         reader = new Reader(
                 self,
                 rowDamage,
@@ -263,7 +270,8 @@ final class Components {
                 state,
                 watermarks,
                 waits);
-        scrubber = new Scrubber(self, settings, ring, scheduler, outbox, observer, state, rowRepair);
+        scrubber =
+                new Scrubber(self, settings, ring, scheduler, outbox, observer, state, rowRepair, host.expiryRules());
         learner = new Learner(self, ring, outbox, observer, state, waits, effect -> {
             rowSource.onApplied(effect);
             capacity.recordWrites(effect.writes());
@@ -340,6 +348,7 @@ final class Components {
 
         backupSource = new BackupSource(settings, ring, scheduler, state);
         archiveSource = new ArchiveSource(self, settings, ring, scheduler, failureDetector, outbox, observer, state);
+        expiryBounds = new ExpiryBounds(settings, ring, scheduler, outbox, state, reader, diskSpaceGuard, barriers);
         Checkpointer checkpointer = new Checkpointer(self, settings, outbox, observer, journal, state, catchUpSource);
         maintenance = new Maintenance(
                 settings,
@@ -361,6 +370,10 @@ final class Components {
         } else {
             executor.execute(commit);
         }
+    }
+
+    private void submitLater(Command command, Callback<byte[]> callback) {
+        scheduler.defer(() -> batcher.submit(command, Long.MAX_VALUE, callback));
     }
 
     private void requestBarrier(RangeState range, long minMicros) {

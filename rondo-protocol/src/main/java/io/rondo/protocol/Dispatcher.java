@@ -19,6 +19,7 @@ import io.rondo.protocol.message.DelegatedRead;
 import io.rondo.protocol.message.DiskReport;
 import io.rondo.protocol.message.Eviction;
 import io.rondo.protocol.message.Fetch;
+import io.rondo.protocol.message.FilteredScrub;
 import io.rondo.protocol.message.ForwardedRead;
 import io.rondo.protocol.message.ForwardedResult;
 import io.rondo.protocol.message.HealthReport;
@@ -169,6 +170,7 @@ final class Dispatcher {
             case Eviction eviction -> components.watermarks.onEviction(range, eviction);
             case Archived archived -> components.archiveSource.onArchived(archived);
             case RepairRequest request -> components.rowRepair.onRequest(sender, range, request);
+            case FilteredScrub scrub -> components.scrubber.onFilteredScrub(sender, range, scrub);
             case Scrub scrub -> components.scrubber.onScrub(sender, range, scrub);
             case RestartNotice notice -> {
                 components.peers.onRestart(notice.notice());

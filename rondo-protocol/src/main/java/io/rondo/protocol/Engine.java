@@ -5,6 +5,7 @@ import io.rondo.protocol.api.ClientLoad;
 import io.rondo.protocol.api.Command;
 import io.rondo.protocol.api.Database;
 import io.rondo.protocol.api.DeadlineDatabase;
+import io.rondo.protocol.api.ExpiryBound;
 import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.api.HealthAssessment;
 import io.rondo.protocol.api.ReadResult;
@@ -17,6 +18,7 @@ import io.rondo.protocol.message.Apply;
 import io.rondo.protocol.message.ApplyDelta;
 import io.rondo.protocol.message.DelegatedRead;
 import io.rondo.protocol.message.DiskReport;
+import io.rondo.protocol.message.FilteredScrub;
 import io.rondo.protocol.message.HealthReport;
 import io.rondo.protocol.message.Message;
 import io.rondo.protocol.message.Ping;
@@ -99,7 +101,8 @@ public final class Engine implements Database {
                 || message instanceof Pong
                 || message instanceof HealthReport
                 || message instanceof DiskReport
-                || message instanceof Scrub)) {
+                || message instanceof Scrub
+                || message instanceof FilteredScrub)) {
             components.maintenance.wake();
         }
         if (!components.memoryGuard.shouldIgnore(senderNodeId, message)) {
@@ -168,6 +171,12 @@ public final class Engine implements Database {
     /** Has the other replicas compare the next {@code chunkBytes} of this engine's rows. The host sets the pace. */
     public void scrubNextChunk() {
         components.scrubber.scrubNextChunk();
+    }
+
+    /** See {@link io.rondo.protocol.barrier.ExpiryBounds#requestBound}. */
+    public void requestExpiryBound(int range, Callback<ExpiryBound> callback) {
+        components.maintenance.wake();
+        components.expiryBounds.requestBound(range, callback);
     }
 
     public ScrubCursor getScrubCursor() {

@@ -7,8 +7,6 @@ import io.rondo.cql.auth.AccessControl;
 import io.rondo.cql.command.BoundedDatabase;
 import io.rondo.cql.metadata.WriteStamp;
 import io.rondo.cql.priority.LowPriorityService;
-import io.rondo.cql.reclaim.CoveredSchema;
-import io.rondo.cql.reclaim.Sweeper;
 import io.rondo.cql.request.RequestHost;
 import io.rondo.cql.request.RequestProcessor;
 import io.rondo.cql.request.RoleCommands;
@@ -18,11 +16,9 @@ import io.rondo.membership.Membership;
 import io.rondo.membership.register.RegisterName;
 import io.rondo.protocol.api.Database;
 import io.rondo.protocol.api.DeadlineDatabase;
-import io.rondo.protocol.api.DiskPressure;
 import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.api.WriteOrigin;
 import io.rondo.protocol.api.WriteOrigin.ResponseStatus;
-import io.rondo.protocol.host.StorageUsage;
 import io.rondo.server.admin.ActivityService;
 import io.rondo.server.client.ClientInitializer;
 import io.rondo.server.client.ClientLimits;
@@ -30,8 +26,10 @@ import io.rondo.server.config.CurrentSettings;
 import io.rondo.server.loop.LoopRuntime;
 import io.rondo.server.loop.PeriodicTask;
 import io.rondo.server.loop.Sockets;
+import io.rondo.server.routing.EngineGroup;
 import io.rondo.server.security.NodeTls;
 import io.rondo.server.security.UnauthenticatedConnections;
+import io.rondo.storage.Storage;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
@@ -44,7 +42,6 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -64,8 +61,7 @@ final class ClientService {
     private final @Nullable NodeTls tls;
     private final RequestProcessor processor;
     private final ClientInitializer initializer;
-    private final Sweeper sweeper;
-    private final Supplier<StorageUsage> storageUsage;
+    private final Reclamation reclamation;
     private final Executor handshakeExecutor;
     private final UnauthenticatedConnections unauthenticatedConnections = new UnauthenticatedConnections();
     private @Nullable Channel listener;
@@ -75,13 +71,13 @@ final class ClientService {
     ClientService(
             LoopGroup loops,
             DeadlineDatabase database,
-            Supplier<StorageUsage> storageUsage,
+            Storage storage,
+            EngineGroup engines,
             Membership membership,
             DriverView view,
             ClientLimits limits,
             @Nullable NodeTls tls) {
         this.loops = loops;
-        this.storageUsage = storageUsage;
         this.membership = membership;
         this.hasTakenAddress = membership.hasTakenAddress();
         this.tls = tls;
@@ -105,13 +101,8 @@ final class ClientService {
                 LoggerFactory.getLogger(RequestProcessor.class)::error));
         DeletionLog.logDeletions(membership.getRegister(RegisterName.SCHEMA), processor::getSchema, executor);
         initializer = new ClientInitializer(LoopRuntime.SYSTEM, processor, limits, view::getJoinProgress);
-        sweeper = new Sweeper(
-                boundedDatabase,
-                view.getRanges(),
-                view.getReplicationFactor(),
-                membership.getClock(),
-                range -> view.isSweeper(range, storageUsage.get().pressure() != DiskPressure.NONE),
-                new CoveredSchema(processor::getSchema, view::checkSchemaCoverage));
+        reclamation =
+                new Reclamation(boundedDatabase, storage, engines, view, membership.getClock(), processor::getSchema);
     }
 
     /** Blocks until the schema is current and the port is bound. */
@@ -230,7 +221,7 @@ final class ClientService {
         if (upgradeRecord.isDone()) {
             upgradeRecord = processor.recordUpgrade();
         }
-        sweeper.runStep(storageUsage.get());
+        reclamation.runStep();
     }
 
     private static void awaitBriefly(CompletableFuture<?> future) {

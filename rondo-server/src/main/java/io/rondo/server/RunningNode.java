@@ -6,6 +6,7 @@ import io.netty.channel.ChannelHandler;
 import io.rondo.cql.command.Commands;
 import io.rondo.cql.index.IndexCommands;
 import io.rondo.cql.receipt.Receipts;
+import io.rondo.cql.reclaim.CqlExpiryRules;
 import io.rondo.cql.request.RoleCommands;
 import io.rondo.cql.schema.SchemaCodec;
 import io.rondo.cql.system.StatementWarmUp;
@@ -403,6 +404,7 @@ final class RunningNode implements MembershipListener, AdministeredNode {
                 membership,
                 Membership.extendDecoder(RestoreCommand.extendDecoder(
                         IndexCommands.extendDecoder(Receipts.extendDecoder(Commands::decode)))),
+                CqlExpiryRules.ofRegister(membership.getRegister(RegisterName.SCHEMA)),
                 connector,
                 handshaker,
                 loopMetrics,
@@ -479,7 +481,8 @@ final class RunningNode implements MembershipListener, AdministeredNode {
         ClientService service = new ClientService(
                 loops,
                 database,
-                storage::getUsage,
+                storage,
+                requireNonNull(engines),
                 membership,
                 requireNonNull(driverView),
                 ClientLimits.createDefault(

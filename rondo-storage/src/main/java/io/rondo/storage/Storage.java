@@ -5,6 +5,7 @@ import io.rondo.protocol.host.Journal;
 import io.rondo.protocol.host.RowStore;
 import io.rondo.protocol.host.StorageUsage;
 import io.rondo.storage.budget.BackgroundBudget;
+import io.rondo.protocol.row.RowFilter;
 import io.rondo.storage.journal.DirectWriter;
 import io.rondo.storage.journal.DiskDirectory;
 import io.rondo.storage.journal.JournalHost;
@@ -31,6 +32,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.StampedLock;
+import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +53,7 @@ public final class Storage implements Closeable {
 
     private static final Duration SPACE_CHECK_INTERVAL = Duration.ofMillis(200);
 
+    private static final Duration GARBAGE_SAMPLE_INTERVAL = Duration.ofMillis(200);
     private static final int LOOKUP_THREADS_PER_LOOP = 4;
     private static final long THREAD_IDLE_SECONDS = 30;
 
@@ -62,6 +66,7 @@ public final class Storage implements Closeable {
     private final Worker rowWriter;
     private final Worker spaceChecker;
     private final Worker compactor;
+    private final Worker garbageCompactor;
     private final ExecutorService lookupThreads;
     /** For scans and journal reads. Catch-up issues many of them, and they must not delay clients' lookups. */
     private final ExecutorService scanThreads;
@@ -89,6 +94,7 @@ public final class Storage implements Closeable {
         rowWriter = new Worker(createThreadBuilder().name("row-writer"), this::writeRows);
         spaceChecker = new Worker(createThreadBuilder().name("disk-space"), this::checkSpace);
         compactor = new Worker(createThreadBuilder().name("row-compactor"), this::compactRows);
+        garbageCompactor = new Worker(createThreadBuilder().name("garbage-compactor"), this::compactGarbage);
         lookupThreads = createThreadPool("storage-lookup-", LOOKUP_THREADS_PER_LOOP * loopCount);
         scanThreads = createThreadPool("storage-scan-", loopCount);
         importThreads = createThreadPool("storage-import-", loopCount);
@@ -165,6 +171,7 @@ public final class Storage implements Closeable {
         storage.rowWriter.start();
         storage.spaceChecker.start();
         storage.compactor.start();
+        storage.garbageCompactor.start();
         return storage;
     }
 
@@ -199,6 +206,16 @@ public final class Storage implements Closeable {
 
     public BackgroundBudget getBackgroundBudget() {
         return backgroundBudget;
+    }
+
+    /** See {@link io.rondo.storage.rows.GarbageCompaction#setFilters}. */
+    public void setGarbageFilters(RowFilter removalFilter, Supplier<RowFilter> backlogFilters) {
+        rows.getGarbageCompaction().setFilters(removalFilter, backlogFilters);
+    }
+
+    /** Frees the memory that the table index uses for groups that no scan will select again. Never blocks. */
+    public void removeFromTableIndex(IntPredicate isRetiredGroup) {
+        rows.removeFromGroupIndexes(isRetiredGroup);
     }
 
     public DiskDelay getDiskDelay() {
@@ -244,6 +261,7 @@ public final class Storage implements Closeable {
                 case ROW_BACKLOG_BYTES -> sumLoops(LoopRowStore::getBufferedBytes);
                 case ROW_INDEX_BYTES -> rows.getIndexBytes();
                 case ROW_DISK_BYTES -> rows.getDiskBytes();
+                case ROW_GARBAGE_BYTES -> rows.getGarbageCompaction().getBacklogBytes();
                 case ROW_PENDING_COMPACTION_BYTES -> rows.getPendingCompactionBytes();
             };
         } catch (IOException e) {
@@ -307,6 +325,16 @@ public final class Storage implements Closeable {
         }
     }
 
+    private void compactGarbage(Worker worker) {
+        try {
+            if (!rows.getGarbageCompaction().runStep(getUsage().pressure())) {
+                worker.waitForRequest(GARBAGE_SAMPLE_INTERVAL);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
     private void fail(Throwable cause) {
         if (hasFailed.compareAndSet(false, true)) {
             journal.fail(new IOException("storage has failed", cause));
@@ -332,6 +360,7 @@ public final class Storage implements Closeable {
             spaceChecker.stop();
             rows.getDiskSpaceMonitor().stopCompactions();
             compactor.stop();
+            garbageCompactor.stop();
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw new InterruptedIOException("interrupted while stopping the storage threads");

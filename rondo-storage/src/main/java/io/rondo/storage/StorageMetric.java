@@ -14,6 +14,7 @@ public enum StorageMetric {
     ROW_BACKLOG_BYTES(false, "Size of the buffered writes whose flush has not begun."),
     ROW_INDEX_BYTES(false, "Memory of the table files' indexes and filters, which the row cache gives up."),
     ROW_DISK_BYTES(false, "Size of the row store's table files."),
+    ROW_GARBAGE_BYTES(false, "Estimated size of the expired and dropped data that compaction has yet to remove."),
     ROW_PENDING_COMPACTION_BYTES(false, "Estimated size of the data that compaction has yet to rewrite.");
 
     private final boolean isCounter;

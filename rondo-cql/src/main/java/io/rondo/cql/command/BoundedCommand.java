@@ -35,7 +35,9 @@ record BoundedCommand(Command command, int maxInputBytes) implements Command {
                                 .mapToLong(span -> workspace.scan(span).byteCount())
                                 .sum()
                         > maxInputBytes;
-        return isOversized ? getOversizedResult() : command.execute(workspace, timestampMicros);
+        return isOversized
+                ? getOversizedResult(workspace, timestampMicros)
+                : command.execute(workspace, timestampMicros);
     }
 
     @Override

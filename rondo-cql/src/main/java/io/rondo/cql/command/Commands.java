@@ -17,6 +17,7 @@ public final class Commands {
 
     static final int BOUNDED = 12;
     static final int TTL_CLAMPING_RECLAIM = 13;
+    static final int HORIZON = 14;
 
     // The commands of the packages history, metadata and receipt have the tags from 20 to 23.
 
@@ -35,6 +36,7 @@ public final class Commands {
             case READ -> ReadCommand.read(reader);
             case STATUS -> StatusCommand.read(reader);
             case TTL_CLAMPING_RECLAIM -> ReclaimCommand.read(reader, true);
+            case HORIZON -> HorizonCommand.read(reader);
             case PRUNE -> PruneCommand.read(reader);
             default -> RetiredCommands.decode(tag, reader, encoded);
         };

@@ -2,12 +2,16 @@ package io.rondo.cql.command;
 
 import io.rondo.cql.command.RequestGuard.LossRule;
 import io.rondo.cql.command.RequestGuard.Proof;
+import io.rondo.cql.horizon.Horizon;
 import io.rondo.cql.horizon.InheritedHorizon;
 import io.rondo.cql.plan.Execution;
 import io.rondo.protocol.api.Callback;
 import io.rondo.protocol.api.Command;
 import io.rondo.protocol.api.Failure;
+import io.rondo.protocol.bytes.ByteReader;
 import io.rondo.protocol.host.Clock;
+import io.rondo.protocol.row.Span;
+import java.util.List;
 import java.util.function.Function;
 
 /**
@@ -25,6 +29,7 @@ public final class GuardedSubmission implements Callback<byte[]> {
     private final Function<RequestGuard, Command> commandFactory;
     private final Callback<byte[]> callback;
     private RequestGuard guard;
+    private boolean isReadingHorizons;
 
     private GuardedSubmission(
             Execution execution,
@@ -61,23 +66,49 @@ public final class GuardedSubmission implements Callback<byte[]> {
     @Override
     public void onSuccess(byte[] result) {
         RequestId id = guard.id();
-        if (!CommandResult.isUnproven(result)) {
+        if (isReadingHorizons) {
+            callback.onSuccess(CommandResult.encodeError(
+                    isInHorizons(result) ? id.createRetentionError() : InputSizeCheck.createError()));
+        } else if (!CommandResult.isUnproven(result)) {
             callback.onSuccess(result);
+        } else if (mayHaveIgnoredOutcome()) {
+            resubmit(Proof.NONE_WITH_HORIZON);
         } else if (id.getMillis() <= execution.getCluster().getIdCutoffMillis()) {
             callback.onSuccess(CommandResult.encodeError(id.createCutoffError()));
         } else if (guard.proof() == Proof.AGE && isDeletionRecorded(execution, id)) {
-            guard = new RequestGuard(
-                    id,
-                    Proof.HORIZON,
-                    guard.lossRule(),
-                    guard.ranges(),
-                    guard.inheritedLossMicros(),
-                    guard.requester());
-            execution.getDatabase().submit(commandFactory.apply(guard), this);
+            resubmit(Proof.HORIZON);
+        } else if (guard.proof() == Proof.HORIZON && !id.mayBeDeleted(execution.getClock())) {
+            readHorizons();
         } else {
             boolean isAhead = id.isTooFarAhead(execution.getClock().getLatestMicros());
             callback.onSuccess(CommandResult.encodeError(isAhead ? id.createFutureError() : id.createRetentionError()));
         }
+    }
+
+    /** An oversized input has the same result as an ID in a horizon. Horizons only grow, so reading them tells the two apart. */
+    private void readHorizons() {
+        isReadingHorizons = true;
+        List<Span> horizonKeys = commandFactory.apply(guard).getReads().stream()
+                .filter(span -> Horizon.isKey(span.start()))
+                .toList();
+        execution.getDatabase().submit(new ReadCommand(horizonKeys), this);
+    }
+
+    private boolean isInHorizons(byte[] readResult) {
+        return ReadCommand.readResult(new ByteReader(readResult)).pages().stream()
+                .flatMap(page -> page.rows().stream())
+                .anyMatch(row -> Horizon.decode(row.value()).contains(guard.id().getMillis()));
+    }
+
+    private boolean mayHaveIgnoredOutcome() {
+        return (guard.proof() == Proof.NONE || guard.proof() == Proof.AGE_WITHOUT_REBASE)
+                && execution.getCluster().getFeatureLevel().supportsRelease07();
+    }
+
+    private void resubmit(Proof proof) {
+        guard = new RequestGuard(
+                guard.id(), proof, guard.lossRule(), guard.ranges(), guard.inheritedLossMicros(), guard.requester());
+        execution.getDatabase().submit(commandFactory.apply(guard), this);
     }
 
     @Override

@@ -27,7 +27,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Deletes garbage in any tokens of one range. The commit timestamp decides what has expired, so a sender with a wrong
- * clock does no harm. Each span is a key or an interval of one token.
+ * clock does no harm. Each span is a key or an interval of one token. From feature level 0.7.0 on, compactions remove
+ * outcomes and retired rows instead.
  *
  * @param expiredRows read again, because a row may have been rewritten; an interval has limits
  * @param outcomes an interval ends at the successor of an outcome's key
@@ -43,6 +44,10 @@ public record ReclaimCommand(
         implements Command {
     /** An interval deletion slows later reads more than a few point deletions. */
     public static final int MIN_INTERVAL_ROWS = 64;
+
+    public static ReclaimCommand ofRows(List<Span> expiredRows) {
+        return new ReclaimCommand(expiredRows, List.of(), List.of(), 0, true);
+    }
 
     @Override
     public long[] getTokens() {
@@ -65,7 +70,13 @@ public record ReclaimCommand(
 
     @Override
     public byte[] execute(Workspace workspace, long timestampMicros) {
-        expiredRows.forEach(span -> deleteExpiredRows(workspace, span, timestampMicros));
+        for (Span span : expiredRows) {
+            if (workspace.hidesExpiredRows()) {
+                rewriteVisibleRows(workspace, span, timestampMicros);
+            } else {
+                deleteExpiredRows(workspace, span, timestampMicros);
+            }
+        }
         deleteOutcomes(workspace, Timestamp.toClusterMicros(timestampMicros));
         retiredRows.forEach(span -> deleteSpan(workspace, span));
         return CommandResult.encodeStatus(Status.APPLIED);
@@ -154,6 +165,29 @@ public record ReclaimCommand(
             byte[] key = Horizon.getKey(horizonToken);
             workspace.write(new Write.Put(
                     key, Horizon.decode(workspace.get(key)).merge(deleted).encode()));
+        }
+    }
+
+    /** The input has no garbage, so this replaces the part of {@code span} that it has read by the rows that it has seen. */
+    private void rewriteVisibleRows(Workspace workspace, Span span, long timestampMicros) {
+        ClockGaps gaps = workspace.getClockGaps();
+        Page page = workspace.scan(span);
+        Span remainder = span.findRemainder(page);
+        if (remainder == null) {
+            deleteSpan(workspace, span);
+        } else if (span.isReversed()) {
+            workspace.write(new Write.DeleteInterval(requireNonNull(remainder.end()), requireNonNull(span.end())));
+        } else {
+            workspace.write(new Write.DeleteInterval(span.start(), remainder.start()));
+        }
+        for (Row row : page.rows()) {
+            boolean isPostdated = Partition.getTableId(row.key()) != Partition.NO_TABLE
+                    && StoredRow.isPostdated(row.value(), timestampMicros, clampsOnlyTtlCells);
+            workspace.write(new Write.Put(
+                    row.key(),
+                    isPostdated
+                            ? StoredRow.clampWriteTimes(row.value(), timestampMicros, gaps, clampsOnlyTtlCells)
+                            : row.value()));
         }
     }
 

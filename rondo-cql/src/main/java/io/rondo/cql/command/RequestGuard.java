@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  * has never run. {@link GuardedSubmission} chooses the fields.
  *
  * <p>An outcome is deleted only at a commit timestamp for which its ID {@link RequestId#isPastRetention is past retention},
- * and timestamps never decrease on a token. So only such an ID needs the {@link Horizon}.
+ * and timestamps never decrease on a token. So only such an ID needs the {@link Horizon}. Replicas remove the outcomes
+ * in the horizon at different times, so a command ignores those that it still finds.
  *
  * @param ranges locates the horizons
  * @param inheritedLossMicros the time of an {@link InheritedLoss} on a token of the command, or 0. Only a restore creates one.
@@ -49,7 +50,13 @@ public record RequestGuard(
         /** Nothing: the command can only repeat a stored outcome. */
         NONE,
         /** As {@link #AGE}, and the timestamp is not rebased: release 0.4.0 may have deleted the outcome at a time in the future. */
-        AGE_WITHOUT_REBASE
+        AGE_WITHOUT_REBASE,
+        /** As {@link #NONE}, but it reads the horizon, and so can also repeat an outcome that is past retention. */
+        NONE_WITH_HORIZON;
+
+        boolean readsHorizon() {
+            return this == HORIZON || this == NONE_WITH_HORIZON;
+        }
     }
 
     /** Which IDs may have been sent before a recovery with data loss. The ordinal is encoded. */
@@ -124,7 +131,7 @@ public record RequestGuard(
 
     /** The tokens of a command whose request has {@code tokens}. */
     long[] extendTokens(long[] tokens) {
-        return proof == Proof.HORIZON
+        return proof.readsHorizon()
                 ? LongStream.concat(Arrays.stream(tokens), streamHorizonTokens(tokens))
                         .distinct()
                         .toArray()
@@ -135,7 +142,7 @@ public record RequestGuard(
         for (long token : tokens) {
             reads.add(Span.ofKey(id.getOutcomeKey(token)));
         }
-        if (proof == Proof.HORIZON) {
+        if (proof.readsHorizon()) {
             streamHorizonTokens(tokens).forEach(token -> reads.add(Span.ofKey(Horizon.getKey(token))));
         }
     }
@@ -181,7 +188,9 @@ public record RequestGuard(
             checkAgeBeforeUpgrade(timestampMicros);
         }
         List<OwnedOutcome> entries = new ArrayList<>(reported);
-        entries.addAll(OwnedOutcome.readRow(workspace, id.getOutcomeKey(token)));
+        if (!ignoresOutcomes(workspace, timestampMicros, token)) {
+            entries.addAll(OwnedOutcome.readRow(workspace, id.getOutcomeKey(token)));
+        }
         OwnedOutcome stored = OwnedOutcome.findForQuery(entries, requester);
         if (stored != null) {
             checkKnown(stored.outcome());
@@ -238,6 +247,9 @@ public record RequestGuard(
     private @Nullable Outcome findOutcome(
             Workspace workspace, long timestampMicros, long[] tokens, Fingerprint fingerprint) {
         checkAgeBeforeUpgrade(timestampMicros);
+        if (ignoresOutcomes(workspace, timestampMicros, tokens)) {
+            return null;
+        }
         Outcome abort = null;
         for (long token : tokens) {
             OwnedOutcome stored = OwnedOutcome.findForRequest(
@@ -256,6 +268,22 @@ public record RequestGuard(
             }
         }
         return abort;
+    }
+
+    /** Whether compactions may have removed outcomes of the ID, as far as the commit timestamp alone shows. */
+    boolean mayBeRemovedLocally(Workspace workspace, long timestampMicros) {
+        return id.isPastRetention(Timestamp.toClusterMicros(timestampMicros)) && workspace.hidesExpiredRows();
+    }
+
+    private boolean ignoresOutcomes(Workspace workspace, long timestampMicros, long... tokens) {
+        return mayBeRemovedLocally(workspace, timestampMicros)
+                && (!proof.readsHorizon() || isInHorizon(workspace, tokens));
+    }
+
+    private boolean isInHorizon(Workspace workspace, long[] tokens) {
+        return streamHorizonTokens(tokens)
+                .anyMatch(token ->
+                        Horizon.decode(workspace.get(Horizon.getKey(token))).contains(id.getMillis()));
     }
 
     private void checkAgeBeforeUpgrade(long timestampMicros) {
@@ -277,11 +305,8 @@ public record RequestGuard(
         return switch (proof) {
             case AGE_BEFORE_UPGRADE, AGE_WITHOUT_REBASE -> id.isPastRetention(timestampMicros);
             case AGE -> id.isPastRetention(Timestamp.toClusterMicros(timestampMicros));
-            case HORIZON ->
-                streamHorizonTokens(tokens)
-                        .anyMatch(token -> Horizon.decode(workspace.get(Horizon.getKey(token)))
-                                .contains(id.getMillis()));
-            case NONE -> true;
+            case HORIZON -> isInHorizon(workspace, tokens);
+            case NONE, NONE_WITH_HORIZON -> true;
         };
     }
 

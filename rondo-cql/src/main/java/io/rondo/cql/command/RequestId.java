@@ -7,6 +7,7 @@ import io.rondo.cql.bytes.KeySpace;
 import io.rondo.cql.bytes.Writers;
 import io.rondo.cql.type.Uuids;
 import io.rondo.cql.type.Values;
+import io.rondo.protocol.bytes.ByteReader;
 import io.rondo.protocol.bytes.ByteWriter;
 import io.rondo.protocol.host.Clock;
 import io.rondo.protocol.row.Keys;
@@ -51,6 +52,11 @@ public record RequestId(byte[] uuid) {
         return key[Keys.TOKEN_LENGTH] == KeySpace.RECENT_OUTCOME;
     }
 
+    /** The time of the ID in an outcome's key. */
+    public static long getOutcomeMillis(byte[] key) {
+        return ByteReader.getFixed(key, TIME_OFFSET, TIME_BYTES);
+    }
+
     public static RequestId ofOutcomeKey(byte[] key) {
         return new RequestId(Arrays.copyOfRange(key, TIME_OFFSET + TIME_BYTES, TIME_OFFSET + TIME_BYTES + LENGTH));
     }
@@ -69,7 +75,7 @@ public record RequestId(byte[] uuid) {
         return getMillis() < getFirstRetainedMillis(nowMicros);
     }
 
-    /** Whether the sweep may have deleted the outcome of this ID by the time of {@code clock}. */
+    /** Whether a replica may have removed the outcome of this ID by the time of {@code clock}. */
     public boolean mayBeDeleted(Clock clock) {
         return isPastRetention(Math.min(clock.getClusterMicros(), clock.getCalendarMicros()));
     }

@@ -65,7 +65,7 @@ final class RowFinder {
         }
     }
 
-    /** Expired rows stay stored until they are swept, so pages grow while they hold nothing else. */
+    /** The input can hold rows that have just expired or have only dropped cells, so pages grow while they hold nothing else. */
     private @Nullable Row findFirstLiveRow(Span slice, boolean isReversed, RowTarget target, boolean needsMarker) {
         byte[] start = slice.start();
         byte[] end = slice.end();

@@ -173,9 +173,12 @@ public final class WriteCommand implements Command {
         return isBounded() ? Limits.MAX_INPUT_BYTES : UNLIMITED_INPUT;
     }
 
+    /** The input may be within the limit at a replica that has removed an outcome, and that replica's result is unproven. */
     @Override
-    public byte[] getOversizedResult() {
-        return CommandResult.encodeError(InputSizeCheck.createError());
+    public byte[] getOversizedResult(Workspace workspace, long timestampMicros) {
+        return guard != null && guard.mayBeRemovedLocally(workspace, timestampMicros)
+                ? CommandResult.encodeUnproven()
+                : CommandResult.encodeError(InputSizeCheck.createError());
     }
 
     @Override

@@ -163,7 +163,7 @@ public final class CheckedCommand implements Command {
     }
 
     @Override
-    public byte[] getOversizedResult() {
-        return write.getCommand().getOversizedResult();
+    public byte[] getOversizedResult(Workspace workspace, long timestampMicros) {
+        return write.getCommand().getOversizedResult(workspace, timestampMicros);
     }
 }

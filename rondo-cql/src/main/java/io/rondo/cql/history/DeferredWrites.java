@@ -107,6 +107,11 @@ public final class DeferredWrites implements Workspace {
     }
 
     @Override
+    public boolean hidesExpiredRows() {
+        return workspace.hidesExpiredRows();
+    }
+
+    @Override
     public ClockGaps getClockGaps() {
         return workspace.getClockGaps();
     }

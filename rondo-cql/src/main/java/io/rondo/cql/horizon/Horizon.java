@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The times of the request IDs whose outcomes may have been deleted. It only grows. Each range stores its own as its last
- * row, and extends it in the transaction that deletes the outcomes.
+ * row, and its replicas remove only the outcomes that it contains.
  *
  * <p>A single bound would do if clocks were right. But once the IDs of a period with fast clocks are deleted, it would
  * also cover the IDs that follow the correction.
@@ -82,6 +82,14 @@ public record Horizon(List<Interval> intervals) {
             }
         }
         return false;
+    }
+
+    /** The part of this horizon before {@code endMillis}. */
+    public Horizon selectBefore(long endMillis) {
+        return new Horizon(intervals.stream()
+                .filter(interval -> interval.firstMillis() < endMillis)
+                .map(interval -> new Interval(interval.firstMillis(), Math.min(interval.lastMillis(), endMillis - 1)))
+                .toList());
     }
 
     /** A superset of both horizons, which closes the shortest gaps if there are too many. */

@@ -120,8 +120,8 @@ final class IndexedCommand implements Command {
     }
 
     @Override
-    public byte[] getOversizedResult() {
-        return encodeResult(List.of(), write.getOversizedResult());
+    public byte[] getOversizedResult(Workspace workspace, long timestampMicros) {
+        return encodeResult(List.of(), write.getOversizedResult(workspace, timestampMicros));
     }
 
     @Override

@@ -115,6 +115,11 @@ final class WriteBuffer implements Workspace {
     }
 
     @Override
+    public boolean hidesExpiredRows() {
+        return workspace.hidesExpiredRows();
+    }
+
+    @Override
     public ClockGaps getClockGaps() {
         return workspace.getClockGaps();
     }

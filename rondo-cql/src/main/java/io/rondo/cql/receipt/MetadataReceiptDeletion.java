@@ -14,7 +14,7 @@ import io.rondo.protocol.row.Span;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** Deletes the receipts of the metadata partition, which the sweep does not visit. Some hold the hash of a statement with a password. */
+/** Deletes the receipts of the metadata partition, from which compactions remove nothing. Some hold the hash of a statement with a password. */
 public final class MetadataReceiptDeletion {
     private volatile boolean isDone;
 

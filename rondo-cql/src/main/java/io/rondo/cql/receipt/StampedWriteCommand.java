@@ -142,8 +142,8 @@ final class StampedWriteCommand implements Command {
     }
 
     @Override
-    public byte[] getOversizedResult() {
-        return write.getOversizedResult();
+    public byte[] getOversizedResult(Workspace workspace, long timestampMicros) {
+        return write.getOversizedResult(workspace, timestampMicros);
     }
 
     @Override

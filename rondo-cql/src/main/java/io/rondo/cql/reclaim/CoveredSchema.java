@@ -8,7 +8,7 @@ import java.util.function.Supplier;
 
 /**
  * Supplies the newest schema whose fence every majority of every range is known to store. Until then, a replica that has only received the fence in
- * a frame forgets it in a restart, and can vote for a statement on a table that the sweep has already deleted. Thread-safe.
+ * a frame forgets it in a restart, and can vote for a statement on a table whose rows are already being removed. Thread-safe.
  */
 public final class CoveredSchema implements Supplier<Schema> {
     private final Supplier<Schema> schemas;

@@ -16,7 +16,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** Deletes the expired rows that a query has had to skip, so that the next one need not wait for the sweep. */
+/** Deletes the expired rows that a query has had to skip, so that the next one need not wait for a compaction. */
 public final class ExpiredRows {
     /** A command reads its rows again, and blocks their token and an event loop meanwhile. */
     private static final int MAX_SLICE_BYTES = 256 << 10;

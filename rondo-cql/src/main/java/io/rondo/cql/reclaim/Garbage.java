@@ -17,7 +17,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
 import java.util.stream.Gatherers;
 
-/** Finds the garbage in adjacent rows of one range, and divides it into commands. */
+/** Finds the garbage in adjacent rows of one range, and divides it into commands, for the cases that cannot wait for a compaction. */
 record Garbage(long nowMicros, ClockGaps gaps, long calendarMicros, IntPredicate isRetiredTable) {
     /** A command blocks its tokens for a round trip, and an event loop for about 10 µs a token. */
     private static final int MAX_SPANS_PER_COMMAND = 64;
@@ -50,10 +50,11 @@ record Garbage(long nowMicros, ClockGaps gaps, long calendarMicros, IntPredicate
                     || !canShareInterval(
                             kind, rows.get(index - 1).key(), rows.get(index).key())) {
                 if (kind != Kind.LIVE) {
-                    List<Span> parts = kind == Kind.EXPIRED_ROW
+                    byte[] firstKey = rows.get(startIndex).key();
+                    List<Span> parts = kind == Kind.EXPIRED_ROW && Partition.getTableId(firstKey) != Partition.NO_TABLE
                             ? ReclaimCommand.coverExpiredRun(span, rows, startIndex, index)
                             : ReclaimCommand.coverRun(rows.subList(startIndex, index));
-                    parts.forEach(part -> deletions.add(new Deletion(kind, part)));
+                    parts.forEach(part -> deletions.add(new Deletion(kind, clampToTable(part, firstKey))));
                 }
                 startIndex = index;
             }
@@ -88,6 +89,22 @@ record Garbage(long nowMicros, ClockGaps gaps, long calendarMicros, IntPredicate
         return StoredRow.isEmpty(row.value()) || ReclaimCommand.needsRewrite(row.value(), nowMicros, gaps, true)
                 ? Kind.EXPIRED_ROW
                 : Kind.LIVE;
+    }
+
+    /** Replicas differ in their expired outcomes and retired rows, so a command must not read those. */
+    private static Span clampToTable(Span span, byte[] rowKey) {
+        int tableId = Partition.getTableId(rowKey);
+        byte[] end = span.end();
+        if (end == null || tableId == Partition.NO_TABLE) {
+            return span;
+        }
+        long token = Keys.getToken(rowKey);
+        return new Span(
+                Keys.max(span.start(), Keys.getGroupStart(token, tableId)),
+                Keys.min(end, Keys.getGroupEnd(token, tableId)),
+                span.isReversed(),
+                span.rowLimit(),
+                span.byteLimit());
     }
 
     private static List<Span> selectSpans(List<Deletion> deletions, Kind kind) {

@@ -176,6 +176,26 @@ public final class StoredRow {
                         .anyMatch(cell -> cell.getRemainingMicros(byMicros, gaps) <= 0);
     }
 
+    /** The table row {@code encoded} without the cells that have expired at {@code nowMicros}, or null if it no longer exists then. */
+    public static byte @Nullable [] removeExpiredCells(byte[] encoded, long nowMicros, ClockGaps gaps) {
+        if (!hasTtl(encoded)) {
+            return encoded;
+        }
+        ByteReader reader = new ByteReader(encoded, HEADER_LENGTH - Long.BYTES);
+        long newestMicros = reader.readLong();
+        boolean hasExpiredCell = false;
+        boolean isLive = false;
+        for (Cell cell = new Cell(); reader.isReadable(); ) {
+            boolean isExpired = cell.read(reader, newestMicros).getRemainingMicros(nowMicros, gaps) <= 0;
+            hasExpiredCell |= isExpired;
+            isLive |= !isExpired && cell.getColumnId() != Cell.EXACT_CLUSTERING;
+        }
+        if (!hasExpiredCell) {
+            return encoded;
+        }
+        return isLive ? decode(encoded, nowMicros, gaps).encode() : null;
+    }
+
     /** The table row {@code encoded} with its write and expiry times moved by {@code micros}, if a cell has a TTL. */
     public static byte[] shiftIfExpiring(byte[] encoded, long micros) {
         if (!hasTtl(encoded)) {

@@ -115,7 +115,7 @@ final class ScanReader implements Callback<List<ReadResult>> {
         }
     }
 
-    /** The scan does not wait, and leaves to the sweep what it passes meanwhile. */
+    /** The scan does not wait, and leaves to compactions what it passes meanwhile. */
     private void reclaimExpiredRows(List<ReadResult> results) {
         if (!isReclaiming) {
             isReclaiming = true;

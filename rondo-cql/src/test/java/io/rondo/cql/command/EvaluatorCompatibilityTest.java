@@ -19,6 +19,11 @@ import org.junit.jupiter.params.provider.CsvSource;
 final class EvaluatorCompatibilityTest {
     private record ChecksumWorkspace(NavigableMap<byte[], byte[]> rows, Checksum checksum) implements Workspace {
         @Override
+        public boolean hidesExpiredRows() {
+            return false;
+        }
+
+        @Override
         public byte[] get(byte[] key) {
             return rows.get(key);
         }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rondo.cql.CqlException;
 import io.rondo.cql.Murmur3Partitioner;
+import io.rondo.cql.testing.CheckedDatabase;
 import io.rondo.cql.testing.TestSession;
 import io.rondo.cql.type.Values;
 import java.util.List;
@@ -172,8 +173,8 @@ final class RequestIdTest {
         session.sweep();
 
         assertThat(session.getDatabase().getRowCount())
-                .as("the wallet, two statuses and the horizon")
-                .isEqualTo(4);
+                .as("the wallet, two statuses and the horizon of each range")
+                .isEqualTo(3 + CheckedDatabase.RANGES.dataRangeCount());
         assertThat(List.of(getStatus(id, 1), getStatus(abortedId, 1)))
                 .isEqualTo(statuses)
                 .containsExactly("'APPLIED'", "'ABORTED'");

@@ -76,6 +76,27 @@ final class RequestRetentionTest {
         assertThat(getCoins()).isEqualTo("100");
     }
 
+    /** An expired outcome can put the input above its limit at the replicas that still store it. */
+    @Test
+    void oversizedInputHasTheResultOfARemovedOutcome() {
+        UUID id = session.createRequestId();
+        session.runWithPayload(DEPOSIT, id);
+        database.advanceSeconds(2 * DAY_SECONDS);
+        session.sweep();
+        database.setInputOversized(true);
+
+        assertThatThrownBy(() -> session.runWithPayload(DEPOSIT, id)).hasMessageContaining("retention");
+    }
+
+    @Test
+    void oversizedInputOfANewIdIsReportedWhenClusterTimeIsAheadOfTheDate() {
+        database.setCalendarOffsetSeconds(-YEAR_SECONDS);
+        database.setInputOversized(true);
+
+        assertThatThrownBy(() -> session.runWithPayload(DEPOSIT, session.createRequestId()))
+                .hasMessageContaining("stored size");
+    }
+
     @Test
     void deletedIdsOfFastClocksDoNotCoverThoseAfterTheCorrection() {
         session.runWithPayload(DEPOSIT, session.createRequestId());

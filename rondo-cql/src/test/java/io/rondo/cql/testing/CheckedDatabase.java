@@ -4,21 +4,29 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rondo.cql.command.Commands;
 import io.rondo.cql.index.IndexCommands;
+import io.rondo.cql.command.ReclaimCommand;
+import io.rondo.cql.reclaim.CqlExpiryRules;
+import io.rondo.cql.reclaim.GarbageFilter;
+import io.rondo.cql.reclaim.LocalExpiry;
+import io.rondo.cql.schema.Schema;
 import io.rondo.protocol.api.BoundedQuery;
 import io.rondo.protocol.api.Callback;
 import io.rondo.protocol.api.Command;
 import io.rondo.protocol.api.Database;
+import io.rondo.protocol.api.ExpiryBound;
 import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.api.ReadResult;
 import io.rondo.protocol.api.SizeQuery;
 import io.rondo.protocol.api.SnapshotQuery;
 import io.rondo.protocol.api.Workspace;
 import io.rondo.protocol.host.Clock;
+import io.rondo.protocol.replica.FilteredRead;
 import io.rondo.protocol.ring.ClockGaps;
 import io.rondo.protocol.ring.Ranges;
 import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Page;
 import io.rondo.protocol.row.Row;
+import io.rondo.protocol.row.RowFilter;
 import io.rondo.protocol.row.Span;
 import io.rondo.protocol.row.Write;
 import io.rondo.protocol.txn.Timestamp;
@@ -38,7 +46,7 @@ import java.util.function.IntConsumer;
  * An in-memory database that holds commands to their contract: it executes only what it has decoded from their
  * encoding, and fails the test on an undeclared read or a key outside the declared tokens. Time moves only on request.
  */
-public final class CheckedDatabase implements Database, Clock {
+public final class CheckedDatabase implements Database, Clock, LocalExpiry.Replicas {
     public static final Ranges RANGES = new Ranges(16);
 
     private final NavigableMap<byte[], byte[]> rows = new TreeMap<>(Keys.ORDER);
@@ -59,6 +67,18 @@ public final class CheckedDatabase implements Database, Clock {
     private Failure commandFailure;
     private boolean isNextCommandDropped;
     private boolean hasSeenLargeRows;
+    private boolean hidesExpiredRows = true;
+    private boolean isInputOversized;
+
+    /** False below feature level 0.7.0. */
+    public void setHidesExpiredRows(boolean isHiding) {
+        hidesExpiredRows = isHiding;
+    }
+
+    /** Refuses each command that has a limit on its input, as an engine does above that limit. */
+    public void setInputOversized(boolean isOversized) {
+        isInputOversized = isOversized;
+    }
 
     public void reportLargeRows() {
         hasSeenLargeRows = true;
@@ -146,6 +166,29 @@ public final class CheckedDatabase implements Database, Clock {
                 .toList();
     }
 
+    /** Does what a compaction of all rows would. */
+    public void removeGarbage(RowFilter filter) {
+        List<Row> keptRows = filter.filterRows(getRows());
+        rows.clear();
+        keptRows.forEach(row -> rows.put(row.key(), row.value()));
+    }
+
+    @Override
+    public boolean holdsRange(int range) {
+        return true;
+    }
+
+    @Override
+    public void requestBound(int range, Callback<ExpiryBound> callback) {
+        Span lastRow = new Span(RANGES.getStartKey(range), RANGES.getEndKey(range), true, 1, Span.UNLIMITED);
+        if (failure == null) {
+            callback.onSuccess(
+                    new ExpiryBound(nowMicros, gaps, lastRow.readFrom(rows).rows()));
+        } else {
+            callback.onFailure(failure);
+        }
+    }
+
     public int getRowCount() {
         return rows.size();
     }
@@ -221,7 +264,14 @@ public final class CheckedDatabase implements Database, Clock {
             callback.onFailure(Failure.TIMEOUT);
             return;
         }
-        callback.onSuccess(command.execute(new CheckedWorkspace(command), timestampMicros));
+        CheckedWorkspace workspace = new CheckedWorkspace(command);
+        callback.onSuccess(
+                isInputOversized && command.getMaxInputBytes() != Command.UNLIMITED_INPUT
+                        ? command.getOversizedResult(workspace, timestampMicros)
+                        : command.execute(workspace, timestampMicros));
+        if (!workspace.longRuns.isEmpty() && !(command instanceof ReclaimCommand)) {
+            execute(new CqlExpiryRules(() -> Schema.EMPTY).createRemoval(workspace.longRuns.getFirst()));
+        }
     }
 
     @Override
@@ -300,11 +350,19 @@ public final class CheckedDatabase implements Database, Clock {
 
     private final class CheckedWorkspace implements Workspace {
         private final Command command;
+        private final RowFilter inputFilter =
+                hidesExpiredRows ? GarbageFilter.ofTime(nowMicros + timestampLeadMicros, gaps) : RowFilter.NONE;
+        private final List<Span> longRuns = new ArrayList<>();
         private final Set<byte[]> readStarts = new TreeSet<>(Keys.ORDER);
 
         CheckedWorkspace(Command command) {
             this.command = command;
             command.getReads().forEach(span -> readStarts.add(span.start()));
+        }
+
+        @Override
+        public boolean hidesExpiredRows() {
+            return hidesExpiredRows;
         }
 
         @Override
@@ -317,7 +375,8 @@ public final class CheckedDatabase implements Database, Clock {
             assertThat(readStarts.contains(key))
                     .as("the key is a declared read")
                     .isTrue();
-            return rows.get(key);
+            byte[] value = rows.get(key);
+            return value == null ? null : inputFilter.filterValue(key, value);
         }
 
         @Override
@@ -325,7 +384,7 @@ public final class CheckedDatabase implements Database, Clock {
             assertThat(readStarts.contains(span.start()))
                     .as("the span is a declared read")
                     .isTrue();
-            return span.readFrom(rows);
+            return readInput(span);
         }
 
         @Override
@@ -334,7 +393,22 @@ public final class CheckedDatabase implements Database, Clock {
                     .as("a declared read contains the span")
                     .anyMatch(read -> Keys.ORDER.compare(read.start(), span.start()) <= 0
                             && Keys.ORDER.compare(getEnd(span), getEnd(read)) <= 0);
-            return span.readFrom(rows);
+            return readInput(span);
+        }
+
+        private Page readInput(Span span) {
+            List<Page> pages = new ArrayList<>();
+            new FilteredRead(
+                            (chunk, _, callback) ->
+                                    callback.accept(List.of(chunk.getFirst().readFrom(rows))),
+                            inputFilter,
+                            List.of(span),
+                            List.of(span.readFrom(rows)),
+                            Long.MAX_VALUE,
+                            longRuns::add,
+                            pages::addAll)
+                    .completePages();
+            return pages.getFirst();
         }
 
         private static byte[] getEnd(Span span) {

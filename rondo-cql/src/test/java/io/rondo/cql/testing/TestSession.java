@@ -12,8 +12,8 @@ import io.rondo.cql.horizon.InheritedHorizon;
 import io.rondo.cql.plan.Plan;
 import io.rondo.cql.plan.Result;
 import io.rondo.cql.planner.Planner;
-import io.rondo.cql.reclaim.Sweeper;
 import io.rondo.cql.schema.Index;
+import io.rondo.cql.reclaim.LocalExpiry;
 import io.rondo.cql.schema.Schema;
 import io.rondo.cql.schema.Table;
 import io.rondo.cql.syntax.DataStatement;
@@ -24,7 +24,7 @@ import io.rondo.cql.system.SystemSchema;
 import io.rondo.cql.type.ColumnSpec;
 import io.rondo.cql.type.Json;
 import io.rondo.cql.type.Values;
-import io.rondo.protocol.host.StorageUsage;
+import io.rondo.protocol.api.DiskPressure;
 import io.rondo.protocol.ring.FeatureLevel;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -53,6 +53,7 @@ public final class TestSession {
 
     public void setFeatureLevel(FeatureLevel level) {
         featureLevel = level;
+        database.setHidesExpiredRows(level.supportsRelease07());
     }
 
     public void setDriverTimestamp(long timestamp) {
@@ -67,10 +68,13 @@ public final class TestSession {
         inheritedHorizon = horizon;
     }
 
-    /** Runs a pass of the sweeper. */
+    /** Renews the expiry bounds, and removes the garbage below them. */
     public void sweep() {
-        Sweeper sweeper = new Sweeper(database, CheckedDatabase.RANGES, 1, database, _ -> true, () -> schema);
-        IntStream.range(0, 1000).forEach(_ -> sweeper.runStep(StorageUsage.EMPTY));
+        LocalExpiry expiry = new LocalExpiry(database, database, CheckedDatabase.RANGES, database, () -> schema, 0);
+        for (int step = 0; step < 2; step++) {
+            expiry.runStep(DiskPressure.NONE);
+            database.removeGarbage(expiry);
+        }
     }
 
     public void setSchemaCovered(boolean isCovered) {

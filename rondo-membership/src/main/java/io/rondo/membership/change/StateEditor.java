@@ -222,7 +222,7 @@ final class StateEditor {
         boolean canRise = base.getFeatureLevel().release() < release
                 && drainingRelease.isEmpty()
                 && nodes.values().stream().allMatch(node -> node.descriptor().release() >= release);
-        return canRise ? new FeatureLevel(release, Math.max(1, clusterMicros)) : base.getFeatureLevel();
+        return canRise ? new FeatureLevel(release, Math.max(1, clusterMicros), epoch) : base.getFeatureLevel();
     }
 
     private Plan createPlan() {

@@ -67,6 +67,7 @@ public final class ClusterStateCodec {
             if (level.supportsRelease07()) {
                 Wire.writeVarint(buffer, level.release());
                 buffer.writeLong(level.raisedMicros());
+                Wire.writeVarint(buffer, level.epoch());
                 ArchiveConfig archive = state.topology().archive();
                 Wire.writeList(buffer, archive == null ? List.of() : List.of(archive), ClusterStateCodec::writeArchive);
                 state.nodes().forEach(node -> Encoding.writeDescriptorExtension(buffer, node.descriptor()));
@@ -93,7 +94,7 @@ public final class ClusterStateCodec {
             List<Departure> departures = readOptionalList(buffer, ClusterStateCodec::readDeparture);
             ClockGaps gaps = new ClockGaps(readOptionalList(buffer, ClusterStateCodec::readGap));
             FeatureLevel level = buffer.isReadable()
-                    ? new FeatureLevel(Wire.readIntVarint(buffer), buffer.readLong())
+                    ? new FeatureLevel(Wire.readIntVarint(buffer), buffer.readLong(), Wire.readIntVarint(buffer))
                     : FeatureLevel.PREVIOUS;
             List<ArchiveConfig> archives = readOptionalList(buffer, ClusterStateCodec::readArchive);
             List<Node> completeNodes =

@@ -36,8 +36,11 @@ public interface Command {
         return UNLIMITED_INPUT;
     }
 
-    /** Replaces {@link #execute} if the input exceeds {@link #getMaxInputBytes}. */
-    default byte[] getOversizedResult() {
+    /**
+     * Replaces {@link #execute} if the input exceeds {@link #getMaxInputBytes}. {@code workspace} has no input. If garbage can put the
+     * input above the limit, this must be the result that {@link #execute} has without it.
+     */
+    default byte[] getOversizedResult(Workspace workspace, long timestampMicros) {
         return new byte[0];
     }
 

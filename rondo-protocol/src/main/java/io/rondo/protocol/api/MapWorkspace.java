@@ -9,6 +9,11 @@ import org.jspecify.annotations.Nullable;
 /** Executes commands directly on {@code rows}, which are ordered by {@link io.rondo.protocol.row.Keys#ORDER}. */
 public record MapWorkspace(NavigableMap<byte[], byte[]> rows) implements Workspace {
     @Override
+    public boolean hidesExpiredRows() {
+        return false;
+    }
+
+    @Override
     public byte @Nullable [] get(byte[] key) {
         return rows.get(key);
     }

@@ -46,6 +46,9 @@ public interface Workspace {
         return 0;
     }
 
+    /** Whether replicas may have removed garbage, so that the input has passed {@link ExpiryRules#createInputFilter}. */
+    boolean hidesExpiredRows();
+
     /** The gaps in cluster time before the transaction's timestamp. */
     default ClockGaps getClockGaps() {
         return ClockGaps.NONE;

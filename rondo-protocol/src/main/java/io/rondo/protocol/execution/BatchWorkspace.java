@@ -40,6 +40,7 @@ final class BatchWorkspace implements Workspace {
     private final List<Change.Indexed> changes = new ArrayList<>(0);
     private final Ring ring;
     private final ClockGaps clockGaps;
+    private final boolean hidesExpiredRows;
     private long writtenBytes;
     private long stepCount;
     private int commandIndex;
@@ -58,6 +59,7 @@ final class BatchWorkspace implements Workspace {
     BatchWorkspace(Ring ring, int epoch) {
         this.ring = ring;
         this.clockGaps = ring.getClockGaps().selectForEpoch(epoch);
+        this.hidesExpiredRows = ring.getFeatureLevel().hidesExpiredRows(epoch);
     }
 
     /** Replaces the input, which is as it was before the transaction. The writes so far stay in effect. */
@@ -215,6 +217,11 @@ final class BatchWorkspace implements Workspace {
     @Override
     public long getLossMicros(long token) {
         return ring.getLossMicros(token);
+    }
+
+    @Override
+    public boolean hidesExpiredRows() {
+        return hidesExpiredRows;
     }
 
     @Override

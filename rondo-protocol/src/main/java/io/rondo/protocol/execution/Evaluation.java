@@ -175,7 +175,7 @@ final class Evaluation {
 
     /** Passes over the next command, whose input exceeds its limit. */
     void refuseCommand() {
-        results.add(program.getCommands().get(nextIndex++).getOversizedResult());
+        results.add(program.getCommands().get(nextIndex++).getOversizedResult(workspace, commit.micros()));
     }
 
     boolean isComplete() {

@@ -3,6 +3,7 @@ package io.rondo.protocol.execution;
 import io.rondo.protocol.Settings;
 import io.rondo.protocol.api.Command;
 import io.rondo.protocol.api.CommandDecoder;
+import io.rondo.protocol.api.ExpiryRules;
 import io.rondo.protocol.host.Cancellation;
 import io.rondo.protocol.host.LargeInputLocks;
 import io.rondo.protocol.host.LargeInputLocks.PolledLock;
@@ -16,10 +17,12 @@ import io.rondo.protocol.message.RowsTooLarge;
 import io.rondo.protocol.replica.ChunkedRead;
 import io.rondo.protocol.replica.DecisionSource;
 import io.rondo.protocol.replica.DependencyWaits;
+import io.rondo.protocol.replica.FilteredRead;
 import io.rondo.protocol.replica.RowDamage;
 import io.rondo.protocol.ring.Ring;
 import io.rondo.protocol.row.Page;
 import io.rondo.protocol.row.Row;
+import io.rondo.protocol.row.RowFilter;
 import io.rondo.protocol.row.Span;
 import io.rondo.protocol.runtime.Address;
 import io.rondo.protocol.runtime.Identity;
@@ -73,6 +76,8 @@ public final class RowSource {
     private final DecisionSource decisions;
     final LargeInputLocks locks;
     private final LargeRowTokens largeRowTokens;
+    private final ExpiryRules expiryRules;
+    private final GarbageRemoval garbageRemoval;
     private final Set<RemoteRead> remoteReads = new HashSet<>();
     private final Long2ObjectMap<Map<TxnId, Prefetch>> prefetchesByToken = new Long2ObjectOpenHashMap<>();
 
@@ -91,7 +96,11 @@ public final class RowSource {
             DependencyWaits waits,
             DecisionSource decisions,
             LargeInputLocks locks,
-            LargeRowTokens largeRowTokens) {
+            LargeRowTokens largeRowTokens,
+            ExpiryRules expiryRules,
+            GarbageRemoval garbageRemoval) {
+        this.garbageRemoval = garbageRemoval;
+        this.expiryRules = expiryRules;
         this.largeRowTokens = largeRowTokens;
         this.locks = locks;
         this.self = self;
@@ -219,6 +228,7 @@ public final class RowSource {
         Prefetch prefetch = new Prefetch(range, spans);
         prefetchesByToken.computeIfAbsent(token, _ -> new LinkedHashMap<>()).put(id, prefetch);
         readRows(
+                id,
                 range,
                 token,
                 spans,
@@ -241,7 +251,7 @@ public final class RowSource {
             return;
         }
         Timestamp label = state.getFrontier(range, token);
-        readRows(range, token, spans, getMaxEarlyBytes(tokenCount), rows -> {
+        readRows(id, range, token, spans, getMaxEarlyBytes(tokenCount), rows -> {
             if (rows != null && rows.label().equals(label) && isSmall(rows)) {
                 consumer.accept(rows);
             }
@@ -272,7 +282,8 @@ public final class RowSource {
                     if (rows == null) {
                         readInput(range, request, commandIndex, maxCommandBytes, checkedConsumer);
                     } else {
-                        checkedConsumer.accept(labelRows(range, token, rows, false));
+                        checkedConsumer.accept(labelRows(
+                                range, token, createInputFilter(request.id()).filterRows(rows), false));
                     }
                 });
             } else {
@@ -302,16 +313,17 @@ public final class RowSource {
             consumer.accept(labelRows(range, request.token(), List.of(), true));
             return;
         }
-        readRows(range, request.token(), request.spans(), Math.min(maxBytes, getMaxSmallBytes()), rows -> {
-            if (rows == null || !rows.isTooLarge() || (!isOneCommand && maxBytes <= getMaxSmallBytes())) {
-                consumer.accept(rows);
-                return;
-            }
-            largeReads.add(() -> readLargeInput(range, request, maxBytes, consumer));
-            if (largeReads.size() == 1) {
-                largeReads.element().run();
-            }
-        });
+        readRows(
+                request.id(), range, request.token(), request.spans(), Math.min(maxBytes, getMaxSmallBytes()), rows -> {
+                    if (rows == null || !rows.isTooLarge() || (!isOneCommand && maxBytes <= getMaxSmallBytes())) {
+                        consumer.accept(rows);
+                        return;
+                    }
+                    largeReads.add(() -> readLargeInput(range, request, maxBytes, consumer));
+                    if (largeReads.size() == 1) {
+                        largeReads.element().run();
+                    }
+                });
     }
 
     private void readLargeInput(
@@ -362,7 +374,14 @@ public final class RowSource {
         };
         int copyCount = range.getCopyCount();
         Cancellation cancellation = () -> !range.isCurrent() || range.getCopyCount() != copyCount;
-        new ChunkedRead(state, scheduler, range, spans, maxBytes, cancellation, receiver).start();
+        new ChunkedRead(
+                        (chunk, maxChunkBytes, onRead) -> readPages(request.id(), range, chunk, maxChunkBytes, onRead),
+                        scheduler,
+                        spans,
+                        maxBytes,
+                        cancellation,
+                        receiver)
+                .start();
     }
 
     private boolean isSmall(TokenRows rows) {
@@ -390,13 +409,41 @@ public final class RowSource {
 
     /** Labels the rows with the frontier at the end of the read. */
     private void readRows(
-            RangeState range, long token, List<Span> spans, long maxBytes, Consumer<@Nullable TokenRows> consumer) {
-        state.readRows(
+            TxnId id,
+            RangeState range,
+            long token,
+            List<Span> spans,
+            long maxBytes,
+            Consumer<@Nullable TokenRows> consumer) {
+        readPages(
+                id,
                 range,
                 spans,
                 maxBytes,
                 pages -> consumer.accept(
                         pages == null ? null : labelRows(range, token, joinPages(pages), pages.size() < spans.size())));
+    }
+
+    private void readPages(
+            TxnId id, RangeState range, List<Span> spans, long maxBytes, Consumer<@Nullable List<Page>> callback) {
+        state.readRows(range, spans, maxBytes, storedPages -> {
+            RowFilter filter = createInputFilter(id);
+            if (storedPages == null || !FilteredRead.hasGarbage(filter, storedPages)) {
+                callback.accept(storedPages);
+                return;
+            }
+            FilteredRead.Source source = (chunk, maxChunkBytes, onRead) ->
+                    scheduler.defer(() -> state.readRows(range, chunk, maxChunkBytes, onRead));
+            new FilteredRead(source, filter, spans, storedPages, maxBytes, garbageRemoval::requestRemoval, callback)
+                    .completePages();
+        });
+    }
+
+    /** A replica that has yet to apply {@code id} lacks no row that expires after its proposal, so all have the same input. */
+    private RowFilter createInputFilter(TxnId id) {
+        return ring.getFeatureLevel().hidesExpiredRows(id.getEpoch())
+                ? expiryRules.createInputFilter(id.micros(), ring.getClockGaps().selectForEpoch(id.getEpoch()))
+                : RowFilter.NONE;
     }
 
     private TokenRows labelRows(RangeState range, long token, List<Row> rows, boolean isTooLarge) {

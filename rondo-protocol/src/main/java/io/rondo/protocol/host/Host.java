@@ -1,6 +1,7 @@
 package io.rondo.protocol.host;
 
 import io.rondo.protocol.api.CommandDecoder;
+import io.rondo.protocol.api.ExpiryRules;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 
@@ -28,6 +29,7 @@ public record Host(
         LargeInputLocks largeInputLocks,
         LargeRowTokens largeRowTokens,
         CommandDecoder commandDecoder,
+        ExpiryRules expiryRules,
         TopologyRequests topologyRequests,
         LongSupplier schemaFence,
         Observer observer) {

@@ -47,6 +47,7 @@ public sealed interface Message permits Message.ForTokens, Message.ForRange, Mes
                     Progress,
                     RepairRequest,
                     RestartNotice,
+                    FilteredScrub,
                     Scrub {
         int range();
     }

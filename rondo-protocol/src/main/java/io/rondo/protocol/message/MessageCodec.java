@@ -66,7 +66,8 @@ public final class MessageCodec {
             new Type(DiskReport.class, DiskReport::readFrom),
             new Type(Archived.class, Archived::readFrom),
             new Type(ResponseQuery.class, ResponseQuery::readFrom),
-            new Type(ResponseReport.class, ResponseReport::readFrom));
+            new Type(ResponseReport.class, ResponseReport::readFrom),
+            new Type(FilteredScrub.class, FilteredScrub::readFrom));
 
     private static final ClassValue<Integer> TYPE_INDEXES = new ClassValue<>() {
         @Override

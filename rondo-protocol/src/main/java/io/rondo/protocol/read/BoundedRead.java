@@ -79,9 +79,8 @@ final class BoundedRead implements ChunkedRead.Receiver {
         Cancellation chunkCancellation =
                 () -> cancellation.isCancelled() || !replica.isCurrent() || replica.getCopyCount() != copyCount;
         new ChunkedRead(
-                        reader.state,
+                        (chunk, maxChunkBytes, onRead) -> reader.state.readRows(replica, chunk, maxChunkBytes, onRead),
                         reader.scheduler,
-                        replica,
                         query.spans(),
                         query.maxBytes(),
                         chunkCancellation,

@@ -223,9 +223,8 @@ final class LocalRead extends Read {
         };
         List<Span> measuredSpans = spans.subList(1, spans.size());
         new ChunkedRead(
-                        reader.state,
+                        (chunk, maxBytes, onRead) -> reader.state.readRows(replica, chunk, maxBytes, onRead),
                         reader.scheduler,
-                        replica,
                         measuredSpans,
                         spans.getFirst().byteLimit(),
                         this,

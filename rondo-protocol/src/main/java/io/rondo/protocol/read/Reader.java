@@ -122,6 +122,11 @@ public final class Reader {
         startRead(spans, true, callback, scheduler.getNowMicros(), deadlineMicros);
     }
 
+    /** Like {@link #read(List, Callback)}, but fails unless this engine's own rows can answer. */
+    public void readLocally(List<Span> spans, Callback<ReadResult> callback) {
+        startRead(spans, false, callback, scheduler.getNowMicros(), Long.MAX_VALUE);
+    }
+
     /** Ignores the repetition of a pending read. Its sender cannot distinguish a slow read from a lost message. */
     public void onForwardedRead(Address sender, ForwardedRead request) {
         ForwardedReadId id = new ForwardedReadId(sender, request.readId());
@@ -178,7 +183,7 @@ public final class Reader {
     }
 
     private void sendResult(Address receiver, long readId, int epoch, ReadResult result) {
-        if (ring.predatesClockGap(epoch)) {
+        if (ring.predatesExpiryRules(epoch)) {
             sendRefusal(receiver, readId);
             return;
         }
@@ -190,7 +195,7 @@ public final class Reader {
 
     boolean canAnswerProbe(RangeState range, Probe probe) {
         return probe.epoch() >= range.getFenceEpoch()
-                && !ring.predatesClockGap(probe.epoch())
+                && !ring.predatesExpiryRules(probe.epoch())
                 && handshake.isReady(range, ring.getShards(range.getIndex(), probe.epoch()));
     }
 

@@ -264,7 +264,7 @@ public final class Acceptor {
             refuseFenced(sender, range, id, token);
             return null;
         }
-        if (ring.predatesClockGap(id.getEpoch())) {
+        if (ring.predatesExpiryRules(id.getEpoch())) {
             sendRefusal(sender, id, Ballot.ZERO, token, new Refusal.StaleEpoch(ring.getEpoch()));
             return null;
         }

@@ -4,8 +4,6 @@ import io.rondo.protocol.host.Cancellation;
 import io.rondo.protocol.row.Page;
 import io.rondo.protocol.row.Span;
 import io.rondo.protocol.runtime.Scheduler;
-import io.rondo.protocol.state.RangeState;
-import io.rondo.protocol.state.ReplicaState;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -35,9 +33,8 @@ public final class ChunkedRead {
 
     private static final int SCALING_FACTOR = 4;
 
-    private final ReplicaState state;
+    private final FilteredRead.Source source;
     private final Scheduler scheduler;
-    private final RangeState range;
     private final List<Span> spans;
     private final long maxBytes;
     private final Cancellation cancellation;
@@ -46,16 +43,14 @@ public final class ChunkedRead {
     private long byteCount;
 
     public ChunkedRead(
-            ReplicaState state,
+            FilteredRead.Source source,
             Scheduler scheduler,
-            RangeState range,
             List<Span> spans,
             long maxBytes,
             Cancellation cancellation,
             Receiver receiver) {
-        this.state = state;
+        this.source = source;
         this.scheduler = scheduler;
-        this.range = range;
         this.spans = spans;
         this.maxBytes = maxBytes;
         this.cancellation = cancellation;
@@ -78,8 +73,7 @@ public final class ChunkedRead {
                 return;
             }
             int spanCount = Math.min(maxSpanCount, spans.size() - nextIndex);
-            state.readRows(
-                    range,
+            source.read(
                     spans.subList(nextIndex, nextIndex + spanCount),
                     spanCount == 1 ? Long.MAX_VALUE : MAX_CHUNK_BYTES,
                     pages -> onChunk(spanCount, pages));

@@ -6,8 +6,9 @@ package io.rondo.protocol.ring;
  *
  * @param raisedMicros the cluster time at which the rise was proposed, or 0 if the cluster has not risen to this level. A node
  *     that has yet to learn of the rise still coordinates at the previous level after this time.
+ * @param epoch that of the first topology with this level, or 0 if the cluster has not risen to it
  */
-public record FeatureLevel(int release, long raisedMicros) {
+public record FeatureLevel(int release, long raisedMicros, int epoch) {
     public static final int RELEASE_0_6 = 2;
     public static final int RELEASE_0_7 = 3;
 
@@ -16,6 +17,15 @@ public record FeatureLevel(int release, long raisedMicros) {
 
     /** The level of a cluster that this release has founded. */
     public static final FeatureLevel LATEST = new FeatureLevel(RELEASE_0_7, 0);
+
+    public FeatureLevel(int release, long raisedMicros) {
+        this(release, raisedMicros, 0);
+    }
+
+    /** Whether a transaction of {@code txnEpoch} ignores garbage. All engines that know that epoch agree on it. */
+    public boolean hidesExpiredRows(int txnEpoch) {
+        return supportsRelease07() && txnEpoch >= epoch;
+    }
 
     public boolean supportsRelease07() {
         return release >= RELEASE_0_7;

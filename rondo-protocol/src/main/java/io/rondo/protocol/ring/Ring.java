@@ -18,7 +18,7 @@ public final class Ring {
     private final int[] placementEpochs;
     private final BitSet holderIds = new BitSet();
     private Topology topology;
-    private int gapEpoch;
+    private int expiryRulesEpoch;
     /** Whether any range is in its cleanup phase. Saves each transaction the cache miss on its placement. */
     private boolean hasCleanup;
 
@@ -33,7 +33,8 @@ public final class Ring {
     public void setTopology(Topology topology) {
         this.topology = topology;
         Arrays.setAll(placementEpochs, range -> topology.getPlacement(range).epoch());
-        gapEpoch = topology.clockGaps().findLastEpoch();
+        expiryRulesEpoch = Math.max(
+                topology.clockGaps().findLastEpoch(), topology.featureLevel().epoch());
         Arrays.fill(currentShards, null);
         distinctShards.clear();
         holderIds.clear();
@@ -80,7 +81,7 @@ public final class Ring {
 
     /** The epoch of the messages about {@code range}. It includes the clock gaps, so that no replica gets a later time without them. */
     public int getPlacementEpoch(int range) {
-        return Math.max(placementEpochs[range], gapEpoch);
+        return Math.max(placementEpochs[range], expiryRulesEpoch);
     }
 
     /** The epoch that has started the archive, or {@link ArchiveConfig#NO_EPOCH}. */
@@ -93,9 +94,9 @@ public final class Ring {
         return topology.clockGaps();
     }
 
-    /** Whether a request of {@code epoch} would judge expiry without a gap that this engine's timestamps include. */
-    public boolean predatesClockGap(int epoch) {
-        return epoch < gapEpoch;
+    /** Whether a request of {@code epoch} would judge expiry without a gap that this engine's timestamps include, or would see garbage. */
+    public boolean predatesExpiryRules(int epoch) {
+        return epoch < expiryRulesEpoch;
     }
 
     /** The shards of new transactions and reads. */

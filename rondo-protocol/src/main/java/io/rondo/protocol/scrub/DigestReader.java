@@ -6,6 +6,7 @@ import io.rondo.protocol.message.Scrub;
 import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Page;
 import io.rondo.protocol.row.Row;
+import io.rondo.protocol.row.RowFilter;
 import io.rondo.protocol.row.Span;
 import io.rondo.protocol.state.RangeState;
 import io.rondo.protocol.state.ReplicaState;
@@ -16,6 +17,7 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -42,17 +44,20 @@ final class DigestReader {
         return pendingReads.size();
     }
 
-    /** The result ends where the read did. It is null if the rows are damaged or not current. */
-    void readDigests(RangeState range, Span span, Consumer<@Nullable Scrub> consumer) {
+    /** The result ends where the read did. It is null if the rows are damaged or not current. {@code filters} is called at the instant of the read. */
+    void readDigests(RangeState range, Span span, Supplier<RowFilter> filters, Consumer<@Nullable Scrub> consumer) {
         PendingRead read = new PendingRead();
         pendingReads.add(read);
         state.readRows(range, List.of(span), pages -> {
             pendingReads.remove(read);
-            consumer.accept(pages == null ? null : createDigests(range, span, pages.getFirst(), read.writtenTokens));
+            consumer.accept(
+                    pages == null
+                            ? null
+                            : createDigests(range, span, pages.getFirst(), filters.get(), read.writtenTokens));
         });
     }
 
-    private Scrub createDigests(RangeState range, Span span, Page page, LongSet writtenTokens) {
+    private Scrub createDigests(RangeState range, Span span, Page page, RowFilter filter, LongSet writtenTokens) {
         byte[] endKey = page.getEndKey(requireNonNull(span.end()));
         Long2ObjectMap<CRC32C> checksums = new Long2ObjectLinkedOpenHashMap<>();
         range.findActiveTokens(span.getFirstToken(), Keys.getToken(endKey))
@@ -63,7 +68,7 @@ final class DigestReader {
                 .longStream()
                 .filter(token -> span.getFirstToken() <= token && token <= Keys.getToken(endKey))
                 .forEach(token -> checksums.put(token, new CRC32C()));
-        for (Row row : page.rows()) {
+        for (Row row : filter.filterRows(page.rows())) {
             CRC32C checksum = checksums.computeIfAbsent(Keys.getToken(row.key()), _ -> new CRC32C());
             checksum.update(row.key());
             checksum.update(row.value());

@@ -1,9 +1,11 @@
 package io.rondo.protocol.scrub;
 
 import io.rondo.protocol.Settings;
+import io.rondo.protocol.api.ExpiryRules;
 import io.rondo.protocol.catchup.RowRepair;
 import io.rondo.protocol.host.Event;
 import io.rondo.protocol.host.Observer;
+import io.rondo.protocol.message.FilteredScrub;
 import io.rondo.protocol.message.Scrub;
 import io.rondo.protocol.message.ScrubReply;
 import io.rondo.protocol.ring.NodeSet;
@@ -11,6 +13,7 @@ import io.rondo.protocol.ring.Ranges;
 import io.rondo.protocol.ring.Ring;
 import io.rondo.protocol.ring.Shards;
 import io.rondo.protocol.row.Keys;
+import io.rondo.protocol.row.RowFilter;
 import io.rondo.protocol.row.Span;
 import io.rondo.protocol.row.Write;
 import io.rondo.protocol.runtime.Address;
@@ -31,6 +34,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -57,12 +61,16 @@ public final class Scrubber {
     private final Observer observer;
     private final ReplicaState state;
     private final RowRepair rowRepair;
+    private final ExpiryRules expiryRules;
     private final DigestReader reader;
     private @Nullable SentChunk sentChunk;
     private byte @Nullable [] attemptedKey;
     private int attemptCount;
     private long chunkCount;
     private boolean isReading;
+
+    /** That of the last chunk that was read, or null below feature level 0.7.0. */
+    private ExpiryRules.@Nullable ScrubFilter chunkFilter;
 
     public Scrubber(
             Identity self,
@@ -72,7 +80,9 @@ public final class Scrubber {
             Outbox outbox,
             Observer observer,
             ReplicaState state,
-            RowRepair rowRepair) {
+            RowRepair rowRepair,
+            ExpiryRules expiryRules) {
+        this.expiryRules = expiryRules;
         this.self = self;
         this.settings = settings;
         this.ring = ring;
@@ -111,19 +121,44 @@ public final class Scrubber {
         reader.onApplied(effect.token());
     }
 
+    /** The checksums of a sender below feature level 0.7.0 include garbage, which this replica may lack once it has reached that level. */
     public void onScrub(Address sender, RangeState range, Scrub theirs) {
+        compareChunk(
+                sender,
+                range,
+                theirs,
+                RowFilter.NONE,
+                () -> !ring.getFeatureLevel().supportsRelease07());
+    }
+
+    /** This replica lacks no garbage beyond its own watermark and schema. */
+    public void onFilteredScrub(Address sender, RangeState range, FilteredScrub theirs) {
+        long micros = theirs.digests().watermark().getLowestMicros();
+        ExpiryRules.ScrubFilter filter = expiryRules.createScrubFilter(micros);
+        compareChunk(
+                sender,
+                range,
+                theirs.digests(),
+                filter.filter(),
+                () -> filter.version() == theirs.filterVersion()
+                        && range.getWatermark().getLowestMicros() <= micros);
+    }
+
+    private void compareChunk(
+            Address sender, RangeState range, Scrub theirs, RowFilter filter, BooleanSupplier omitsSameRows) {
         if (reader.getPendingCount() >= MAX_PENDING_READS) {
             return;
         }
         // Rows beyond this limit are not compared here, but when this replica scrubs the range.
         Span span = new Span(theirs.startKey(), theirs.endKey(), false, Span.UNLIMITED, 2 * settings.chunkBytes());
-        reader.readDigests(range, span, ours -> {
+        reader.readDigests(range, span, () -> filter, ours -> {
             if (ours == null || !Arrays.equals(ours.endKey(), theirs.endKey())) {
                 return;
             }
-            List<Scrub.TokenDigest> differences = findDifferences(ours, theirs);
+            boolean hasSameFilter = omitsSameRows.getAsBoolean();
+            List<Scrub.TokenDigest> differences = hasSameFilter ? findDifferences(ours, theirs) : List.of();
             differences.forEach(digest -> observer.onReplicasDiffer(ours.range(), digest.token(), sender.nodeId()));
-            boolean isComparable = ours.watermark().equals(theirs.watermark());
+            boolean isComparable = hasSameFilter && ours.watermark().equals(theirs.watermark());
             if (!isComparable || !differences.isEmpty()) {
                 outbox.send(sender, new ScrubReply(theirs.startKey(), theirs.endKey(), isComparable, differences));
             }
@@ -179,17 +214,31 @@ public final class Scrubber {
         attemptCount = Arrays.equals(startKey, attemptedKey) ? attemptCount % MAX_ATTEMPTS_PER_CHUNK + 1 : 1;
         attemptedKey = startKey;
         isReading = true;
-        reader.readDigests(range, new Span(startKey, endKey, false, Span.UNLIMITED, settings.chunkBytes()), digests -> {
-            isReading = false;
-            if (digests != null) {
-                sentChunk = new SentChunk(digests, state.getScrubCursor(), new HashMap<>());
-                Shards shards = ring.getShards(range.getIndex());
-                outbox.sendToVoters(shards, shards.getFullMask() & ~shards.getBit(self.getNodeId()), digests);
-                advanceCursor(digests.endKey());
-            } else if (attemptCount == MAX_ATTEMPTS_PER_CHUNK) {
-                advanceCursor(endKey);
-            }
-        });
+        reader.readDigests(
+                range,
+                new Span(startKey, endKey, false, Span.UNLIMITED, settings.chunkBytes()),
+                () -> chooseChunkFilter(range),
+                digests -> {
+                    isReading = false;
+                    if (digests != null) {
+                        sentChunk = new SentChunk(digests, state.getScrubCursor(), new HashMap<>());
+                        Shards shards = ring.getShards(range.getIndex());
+                        outbox.sendToVoters(
+                                shards,
+                                shards.getFullMask() & ~shards.getBit(self.getNodeId()),
+                                chunkFilter == null ? digests : new FilteredScrub(digests, chunkFilter.version()));
+                        advanceCursor(digests.endKey());
+                    } else if (attemptCount == MAX_ATTEMPTS_PER_CHUNK) {
+                        advanceCursor(endKey);
+                    }
+                });
+    }
+
+    private RowFilter chooseChunkFilter(RangeState range) {
+        chunkFilter = ring.getFeatureLevel().supportsRelease07()
+                ? expiryRules.createScrubFilter(range.getWatermark().getLowestMicros())
+                : null;
+        return chunkFilter == null ? RowFilter.NONE : chunkFilter.filter();
     }
 
     private void advanceCursor(byte[] nextKey) {

@@ -1,6 +1,6 @@
 package io.rondo.server.config;
 
-import io.rondo.cql.reclaim.Sweeper;
+import io.rondo.cql.reclaim.LocalExpiry;
 import io.rondo.protocol.Settings;
 import java.util.Map;
 import java.util.TreeMap;
@@ -17,7 +17,7 @@ public record LiveSettings(
             16_384,
             Settings.createDefault().snapshotBytesPerSecond(),
             1_000_000,
-            Sweeper.STEP_INTERVAL_MILLIS * 1000);
+            LocalExpiry.STEP_INTERVAL_MILLIS * 1000);
 
     private static final String SLOW_REQUEST_KEY = "slow_request_ms";
     private static final String MAX_CLIENT_CONNECTIONS_KEY = "max_client_connections";

@@ -7,6 +7,7 @@ import io.rondo.membership.state.ClusterState;
 import io.rondo.protocol.Engine;
 import io.rondo.protocol.Settings;
 import io.rondo.protocol.api.CommandDecoder;
+import io.rondo.protocol.api.ExpiryRules;
 import io.rondo.protocol.host.Host;
 import io.rondo.protocol.host.LargeInputLocks;
 import io.rondo.protocol.host.LargeRowTokens;
@@ -50,6 +51,7 @@ public final class EngineGroup implements EngineTransport.Receiver, EngineDirect
             Observations observations,
             Membership membership,
             CommandDecoder decoder,
+            ExpiryRules expiryRules,
             Connector connector,
             Handshaker handshaker,
             List<? extends Observer> observers,
@@ -93,6 +95,7 @@ public final class EngineGroup implements EngineTransport.Receiver, EngineDirect
                     largeInputLocks,
                     largeRowTokens,
                     environment.decoder(),
+                    environment.expiryRules(),
                     membership::requestTopology,
                     member.schemaFence()::getVersion,
                     environment.observers().get(index));

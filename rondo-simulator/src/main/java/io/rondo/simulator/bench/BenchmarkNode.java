@@ -6,6 +6,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.rondo.protocol.Engine;
 import io.rondo.protocol.Settings;
+import io.rondo.protocol.api.ExpiryRules;
 import io.rondo.protocol.bytes.ByteReader;
 import io.rondo.protocol.bytes.ByteWriter;
 import io.rondo.protocol.host.Clock;
@@ -79,6 +80,7 @@ final class BenchmarkNode implements Network, Journal, RowStore {
                 new LargeInputLocks(),
                 new LargeRowTokens(),
                 PlayerCommand::new,
+                ExpiryRules.NONE,
                 (_, _) -> {},
                 () -> 0,
                 new Observer() {});

@@ -6,6 +6,8 @@ import io.rondo.protocol.archive.LogEntry;
 import io.rondo.protocol.message.Commit;
 import io.rondo.protocol.ring.Loss;
 import io.rondo.protocol.ring.Ranges;
+import io.rondo.protocol.row.Keys;
+import io.rondo.protocol.row.Row;
 import io.rondo.protocol.row.Write;
 import io.rondo.protocol.txn.Bound;
 import io.rondo.protocol.txn.Dependencies;
@@ -15,6 +17,7 @@ import io.rondo.protocol.txn.TxnId;
 import io.rondo.simulator.core.Invariant;
 import io.rondo.simulator.core.Trace;
 import io.rondo.simulator.workload.TestCommand;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -39,6 +42,7 @@ public final class ProtocolChecker {
         }
     }
 
+    private final Set<List<ByteBuffer>> garbageRows = new HashSet<>();
     private final Ranges ranges;
     private final Trace trace;
     private final Map<TxnId, long[]> proposedTokens = new HashMap<>();
@@ -193,6 +197,36 @@ public final class ProtocolChecker {
     /** Lets {@code replica}, which has dropped a range and may receive it again, apply transactions a second time. */
     public void forgetApplies(Object replica) {
         lastApplied.keySet().removeIf(key -> key.replica().equals(replica));
+    }
+
+    /** Notes a version of a row that a compaction has removed, and that any replica may therefore lack. */
+    public void recordGarbage(Row row) {
+        garbageRows.add(List.of(ByteBuffer.wrap(row.key()), ByteBuffer.wrap(row.value())));
+    }
+
+    /** {@code expectedRows} without the recorded garbage that {@code actualRows} lack. */
+    public List<Row> omitRemovedGarbage(List<Row> expectedRows, List<Row> actualRows) {
+        return expectedRows.stream()
+                .filter(row -> garbageRows.isEmpty()
+                        || !garbageRows.contains(List.of(ByteBuffer.wrap(row.key()), ByteBuffer.wrap(row.value())))
+                        || actualRows.stream().anyMatch(actual -> Arrays.equals(actual.key(), row.key())))
+                .toList();
+    }
+
+    /** The values that executed transactions have put at {@code key}. */
+    public List<byte[]> listWrittenValues(byte[] key) {
+        long token = Keys.getToken(key);
+        return commits.values().stream()
+                .flatMap(transaction -> transaction.writes.getOrDefault(token, List.of()).stream())
+                .filter(write -> write instanceof Write.Put && Arrays.equals(write.key(), key))
+                .map(write -> ((Write.Put) write).value())
+                .toList();
+    }
+
+    /** The highest completeness of any replica of {@code token}. */
+    public long getCompleteMicros(long token) {
+        Completeness completeness = completenessByRange.get(ranges.getRange(token));
+        return completeness == null ? 0 : completeness.bound().getMicros(token);
     }
 
     public void checkCompleteness(int range, Bound complete, int drainedEpoch) {

@@ -6,6 +6,7 @@ import io.rondo.protocol.message.Rows;
 import io.rondo.protocol.ring.Ranges;
 import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Row;
+import io.rondo.protocol.row.Span;
 import io.rondo.protocol.txn.Bound;
 import io.rondo.protocol.txn.Effect;
 import io.rondo.protocol.txn.Timestamp;
@@ -64,7 +65,7 @@ final class RowChecker implements ClaimChecker {
             }
             Timestamp required = decisions.getLastCommitProposedBelow(token, complete.getMicros(token));
             if (versions.tailMap(required, true).values().stream()
-                    .noneMatch(version -> version.size() == stored.size() && containsAll(version, stored))) {
+                    .noneMatch(version -> isEqualExceptForGarbage(token, version, stored))) {
                 throw trace.createViolation(
                         Invariant.ROW_LABELS,
                         replica,
@@ -76,6 +77,14 @@ final class RowChecker implements ClaimChecker {
                         required);
             }
         });
+    }
+
+    private boolean isEqualExceptForGarbage(long token, NavigableMap<byte[], byte[]> version, List<Row> stored) {
+        List<Row> expected = Span.ofInterval(Keys.getTokenStart(token), Keys.getTokenEnd(token))
+                .readFrom(version)
+                .rows();
+        return containsAll(version, stored)
+                && decisions.omitRemovedGarbage(expected, stored).size() == stored.size();
     }
 
     private void checkLabel(Replica sender, Rows rows) {

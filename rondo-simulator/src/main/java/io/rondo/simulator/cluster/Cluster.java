@@ -134,7 +134,7 @@ public final class Cluster {
         stepListener.accept(machine, step);
     }
 
-    ProtocolChecker getChecker() {
+    public ProtocolChecker getChecker() {
         return checker;
     }
 

@@ -22,6 +22,7 @@ import io.rondo.simulator.core.Environment;
 import io.rondo.simulator.core.Invariant;
 import io.rondo.simulator.disk.DataDirectory;
 import io.rondo.simulator.disk.RowTable;
+import io.rondo.simulator.workload.SimulatedExpiryRules;
 import io.rondo.simulator.workload.TestRows;
 import java.util.List;
 import java.util.function.Consumer;
@@ -74,6 +75,7 @@ public final class EngineLoop implements Replica, Network {
                 new LargeInputLocks(),
                 largeRowTokens,
                 context.commandDecoder(),
+                new SimulatedExpiryRules(),
                 context.topologyRequests(),
                 process.getMachine()::getSchemaFence,
                 new EngineObserver(process, this));

@@ -7,5 +7,6 @@ public enum CqlEvent {
     /** A request that was applied is refused, because its outcome has been deleted. */
     OUTCOME_DELETED,
     CELL_EXPIRED,
+    ROW_COMPACTED,
     EXPIRED_ROW_REWRITTEN
 }

@@ -4,13 +4,16 @@ import static java.util.Objects.requireNonNull;
 
 import io.rondo.cql.CqlException;
 import io.rondo.cql.plan.Result;
+import io.rondo.cql.reclaim.LocalExpiry;
 import io.rondo.cql.system.MemoryExecution;
 import io.rondo.cql.type.Values;
 import io.rondo.protocol.api.Callback;
 import io.rondo.protocol.api.Command;
 import io.rondo.protocol.api.Database;
+import io.rondo.protocol.api.ExpiryBound;
 import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.api.ReadResult;
+import io.rondo.protocol.ring.Ranges;
 import io.rondo.protocol.row.Span;
 import io.rondo.simulator.cluster.NodeProcess;
 import io.rondo.simulator.core.Environment;
@@ -23,7 +26,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Runs statements through one process. If that ends first, they have no answer. */
-record CqlNode(NodeProcess process) implements Database {
+record CqlNode(NodeProcess process) implements Database, LocalExpiry.Replicas {
     private static final int INVALID = 0x2200;
 
     /** The rows of a result, or its error. */
@@ -90,6 +93,20 @@ record CqlNode(NodeProcess process) implements Database {
     public void read(List<Span> spans, Callback<ReadResult> callback) {
         process.getLoop(spans.getFirst().getFirstToken())
                 .execute(engine -> engine.read(spans, deferCallback(callback)));
+    }
+
+    @Override
+    public boolean holdsRange(int range) {
+        return process.getLoops().stream()
+                .flatMap(loop -> loop.reportRangeStatuses().stream())
+                .anyMatch(status -> status.range() == range);
+    }
+
+    @Override
+    public void requestBound(int range, Callback<ExpiryBound> callback) {
+        process.getLoops()
+                .get(Ranges.getLoopIndex(range, process.getLoops().size()))
+                .execute(engine -> engine.requestExpiryBound(range, deferCallback(callback)));
     }
 
     /** As in a server, a callback never runs inside an engine. */

@@ -5,12 +5,12 @@ import io.rondo.cql.command.Commands;
 import io.rondo.cql.command.RequestId;
 import io.rondo.cql.horizon.Horizon;
 import io.rondo.cql.index.IndexCommands;
-import io.rondo.cql.reclaim.Sweeper;
+import io.rondo.cql.reclaim.LocalExpiry;
+import io.rondo.cql.reclaim.RowRewriter;
 import io.rondo.cql.schema.Schema;
 import io.rondo.cql.type.Values;
 import io.rondo.protocol.api.Command;
 import io.rondo.protocol.api.DiskPressure;
-import io.rondo.protocol.host.StorageUsage;
 import io.rondo.protocol.ring.Ranges;
 import io.rondo.simulator.cluster.Cluster;
 import io.rondo.simulator.cluster.NodeProcess;
@@ -18,6 +18,8 @@ import io.rondo.simulator.core.Environment;
 import io.rondo.simulator.core.Invariant;
 import io.rondo.simulator.core.SeededRandom;
 import io.rondo.simulator.core.Trace;
+import io.rondo.simulator.disk.RowTable;
+import io.rondo.simulator.workload.SimulatedExpiryRules;
 import io.rondo.simulator.workload.TestCommand;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -31,7 +33,7 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends random statements and runs a sweeper on each node. Many request IDs are almost a day old, so their retention ends
+ * Sends random statements and removes garbage on each node. Many request IDs are almost a day old, so their retention ends
  * within the run. The checks use only what clients see.
  */
 public final class CqlWorkload {
@@ -50,10 +52,14 @@ public final class CqlWorkload {
     private final SeededRandom random;
     private final List<Deposit> deposits = new ArrayList<>();
     private final Leases leases;
-    private final Map<NodeProcess, Sweeper> sweepers = new HashMap<>();
+    private final Map<NodeProcess, LocalExpiry> expiries = new HashMap<>();
+    private final Map<NodeProcess, RowRewriter> rewriters = new HashMap<>();
     private int statementCount;
     private int unfinishedCount;
     private boolean isSweeping;
+
+    /** Whether transactions delete garbage too, as they do below feature level 0.7.0 and after a query that has skipped much. */
+    private boolean hasRewriters;
 
     public CqlWorkload(Cluster cluster, boolean hasClusterClock) {
         this.cluster = cluster;
@@ -94,6 +100,7 @@ public final class CqlWorkload {
     public void start(int count, long durationMicros) {
         // A sweep makes an expiry final, and so hides reads that disagree about it.
         isSweeping = random.nextChance(0.7);
+        hasRewriters = random.nextChance(0.3);
         scheduleSweep(environment.parameters().getRoundMicros() * random.nextLogUniform(1, 10) / 4);
         for (int index = 0; index < count; index++) {
             environment
@@ -232,18 +239,14 @@ public final class CqlWorkload {
         Invariant.PROGRESS.require(isFinished, "%d statements have no final answer", unfinishedCount);
     }
 
-    /** Every node sweeps every range, so sweeps also race with each other. */
+    /** One node at a time compacts, so the replicas differ in their garbage. */
     private void scheduleSweep(long intervalMicros) {
         environment.queue().schedule(intervalMicros, () -> {
             List<NodeProcess> processes = cluster.getServingProcesses();
             if (!processes.isEmpty()) {
                 NodeProcess process = random.choose(processes);
-                Sweeper sweeper = sweepers.computeIfAbsent(process, this::createSweeper);
-                // Every step reports many new rows, so that the sweep also runs concurrently.
-                process.schedule(
-                        0,
-                        () -> sweeper.runStep(
-                                new StorageUsage(0, process.getClock().getMonotonicMicros(), DiskPressure.NONE)));
+                LocalExpiry expiry = expiries.computeIfAbsent(process, this::createExpiry);
+                process.schedule(0, () -> removeGarbage(process, expiry));
             }
             if (isSweeping) {
                 scheduleSweep(intervalMicros);
@@ -251,13 +254,30 @@ public final class CqlWorkload {
         });
     }
 
-    private Sweeper createSweeper(NodeProcess process) {
-        return new Sweeper(
+    private void removeGarbage(NodeProcess process, LocalExpiry expiry) {
+        if (hasRewriters) {
+            rewriters.computeIfAbsent(process, this::createRewriter).runStep();
+        }
+        expiry.runStep(DiskPressure.NONE);
+        for (RowTable table : process.getMachine().getDataDirectory().rowTables()) {
+            table.compact(SimulatedExpiryRules.excludeTestRows(expiry))
+                    .forEach(row -> RemovalChecker.checkRemoval(cluster, row));
+        }
+    }
+
+    private RowRewriter createRewriter(NodeProcess process) {
+        return new RowRewriter(
                 new CqlNode(process),
                 environment.parameters().ranges(),
-                1,
                 process.getClock(),
+                () -> false,
                 _ -> true,
                 () -> Schema.EMPTY);
+    }
+
+    private LocalExpiry createExpiry(NodeProcess process) {
+        CqlNode node = new CqlNode(process);
+        return new LocalExpiry(
+                node, node, environment.parameters().ranges(), process.getClock(), () -> Schema.EMPTY, 0);
     }
 }

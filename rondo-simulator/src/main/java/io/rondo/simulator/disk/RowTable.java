@@ -3,11 +3,13 @@ package io.rondo.simulator.disk;
 import io.rondo.protocol.row.KeyIntervals;
 import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Row;
+import io.rondo.protocol.row.RowFilter;
 import io.rondo.protocol.row.Span;
 import io.rondo.protocol.row.Write;
 import io.rondo.simulator.core.Invariant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.NavigableMap;
@@ -52,6 +54,23 @@ public final class RowTable {
 
     public NavigableMap<byte[], byte[]> getRows() {
         return current.rows;
+    }
+
+    /** Filters the flushed rows, and the equal ones in memory. Returns the rows that had garbage. */
+    public List<Row> compact(RowFilter filter) {
+        List<Row> garbageRows = new ArrayList<>();
+        new TreeMap<>(flushed.rows).forEach((key, value) -> {
+            byte[] keptValue = filter.filterValue(key, value);
+            if (!Arrays.equals(keptValue, value)) {
+                garbageRows.add(new Row(key, value));
+                Write write = keptValue == null ? new Write.Delete(key) : new Write.Put(key, keptValue);
+                write.applyTo(flushed.rows);
+                if (Arrays.equals(current.rows.get(key), value)) {
+                    write.applyTo(current.rows);
+                }
+            }
+        });
+        return garbageRows;
     }
 
     public KeyIntervals getDamage() {

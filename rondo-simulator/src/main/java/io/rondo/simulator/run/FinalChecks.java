@@ -167,7 +167,8 @@ public final class FinalChecks {
                         .readRows(parameters.ranges(), span)
                         .rows();
                 Invariant.CONVERGENCE.require(
-                        TestRows.encode(expected).equals(TestRows.encode(actual)),
+                        TestRows.encode(checker.omitRemovedGarbage(expected, actual))
+                                .equals(TestRows.encode(actual)),
                         "n%d has %d rows of %s at op%d, expected %d rows at op%d",
                         process.getNodeId(),
                         actual.size(),

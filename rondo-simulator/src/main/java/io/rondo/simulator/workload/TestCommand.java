@@ -118,7 +118,7 @@ public record TestCommand(int id, List<Statement> statements) implements Command
     }
 
     @Override
-    public byte[] getOversizedResult() {
+    public byte[] getOversizedResult(Workspace workspace, long timestampMicros) {
         return ByteBuffer.allocate(Integer.BYTES + Long.BYTES + 1).putInt(id).array();
     }
 

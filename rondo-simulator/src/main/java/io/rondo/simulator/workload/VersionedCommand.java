@@ -28,8 +28,8 @@ public record VersionedCommand(TestCommand command, long schemaVersion, boolean 
     }
 
     @Override
-    public byte[] getOversizedResult() {
-        return command.getOversizedResult();
+    public byte[] getOversizedResult(Workspace workspace, long timestampMicros) {
+        return command.getOversizedResult(workspace, timestampMicros);
     }
 
     @Override

@@ -9,7 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rondo.protocol.Engine;
 import io.rondo.protocol.host.Event;
-import io.rondo.protocol.message.Scrub;
+import io.rondo.protocol.message.FilteredScrub;
 import io.rondo.protocol.state.ScrubCursor;
 import io.rondo.simulator.workload.Statement;
 import io.rondo.simulator.workload.TestRows;
@@ -46,7 +46,7 @@ class ScrubScenarioTest {
             scrubChunk();
         }
         byte[] expectedKey = getCursor().nextKey();
-        Interception digests = scenario.block(Packets.ofType(Scrub.class));
+        Interception digests = scenario.block(Packets.ofType(FilteredScrub.class));
         scrubChunk();
         writeRow(TOKEN_A, 1);
         scenario.runFor(2 * SECOND);

@@ -11,7 +11,7 @@ public final class FileIndex {
 
     public void addRow(Write.Put row) {
         segments.computeIfAbsent(IndexSegment.getNumber(Keys.getToken(row.key())), _ -> new IndexSegment())
-                .addRow(row.key(), row.value().length, 0);
+                .addRow(row.key(), row.key().length + row.value().length, 0);
     }
 
     Int2ObjectMap<IndexSegment> getSegments() {

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
@@ -43,7 +44,7 @@ public final class GroupIndex {
     private final Source source;
     private final Executor loop;
 
-    /** Entries that may be obsolete, because a row of theirs was deleted. */
+    /** Entries that may be obsolete, because a row of theirs was deleted, or a scan has found none. */
     private final Set<Entry> uncheckedEntries = new LinkedHashSet<>();
 
     private final BitSet rebuildNumbers = new BitSet();
@@ -79,14 +80,20 @@ public final class GroupIndex {
         return table.takeChangedRows(sequence);
     }
 
-    public void apply(List<Write> writes) {
+    /**
+     * A write that replaces a cached row must list its token too, because a compaction may have removed that row from the files.
+     *
+     * @param mayAddBytes false if the writes only replace rows, so that they do not count toward the size of their segment
+     */
+    public void apply(List<Write> writes, boolean mayAddBytes) {
         for (int index = 0; index < writes.size(); index++) {
             Write write = writes.get(index);
             long token = Keys.getToken(write.key());
             if (write instanceof Write.Put put) {
-                table.addRow(put.key(), put.value().length);
+                int rowBytes = mayAddBytes ? put.key().length + put.value().length : 0;
+                table.addRow(put.key(), rowBytes);
                 if (rebuild != null && rebuild.number() == IndexSegment.getNumber(token)) {
-                    rebuild.segment().addRow(put.key(), put.value().length, table.getTokenCount());
+                    rebuild.segment().addRow(put.key(), rowBytes, table.getTokenCount());
                 }
             } else if (write instanceof Write.DeleteInterval interval && Keys.getToken(interval.end()) != token) {
                 clearSegments(interval);
@@ -94,6 +101,11 @@ public final class GroupIndex {
                 recordDeletion(new Entry(Keys.getGroup(write.key()), token), write.key().length);
             }
         }
+    }
+
+    /** Forgets groups that no scan will select again. Compactions remove their rows without a write. */
+    public void removeGroups(IntPredicate isRetiredGroup) {
+        table.updateExisting(segment -> segment.removeGroups(isRetiredGroup));
     }
 
     /** Adds a file's rows. Returns a row that must be durable before the ingestion, since the stored index lacks them. */
@@ -125,7 +137,14 @@ public final class GroupIndex {
         if (span.group() == Keys.NO_GROUP || span.isReversed()) {
             source.read(List.of(span), maxBytes, callback);
         } else {
-            new GroupScan(table, source, this::requestRebuild, span, callback).advance();
+            new GroupScan(
+                            table,
+                            source,
+                            this::requestRebuild,
+                            token -> addUncheckedEntry(new Entry(span.group(), token)),
+                            span,
+                            callback)
+                    .advance();
         }
     }
 
@@ -144,10 +163,14 @@ public final class GroupIndex {
         table.update(IndexSegment.getNumber(entry.token()), segment -> {
             segment.addBytes(keyLength);
             if (segment.isListed(entry.group(), entry.token())) {
-                uncheckedEntries.add(entry);
+                addUncheckedEntry(entry);
             }
             return false;
         });
+    }
+
+    private void addUncheckedEntry(Entry entry) {
+        uncheckedEntries.add(entry);
         if (uncheckedEntries.size() >= MAX_UNCHECKED_TOKENS) {
             checkEntries();
         }
@@ -193,7 +216,8 @@ public final class GroupIndex {
             if (pages != null) {
                 Page page = pages.getFirst();
                 page.rows()
-                        .forEach(row -> current.segment().addRow(row.key(), row.value().length, table.getTokenCount()));
+                        .forEach(row -> current.segment()
+                                .addRow(row.key(), row.key().length + row.value().length, table.getTokenCount()));
                 if (page.isTruncated()) {
                     continueRebuild(
                             current, Keys.getSuccessor(page.rows().getLast().key()));

@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** One read of a group's rows. In each segment it reads the listed tokens, or all rows if there is no list or that is cheaper. */
@@ -27,6 +28,10 @@ final class GroupScan {
     private final SegmentTable table;
     private final GroupIndex.Source source;
     private final IntConsumer rebuildRequests;
+
+    /** Gets the listed tokens that had no row, as after a compaction has removed expired ones. */
+    private final LongConsumer emptyTokens;
+
     private final Span span;
     private final byte[] end;
     private final Consumer<@Nullable List<Page>> callback;
@@ -42,11 +47,13 @@ final class GroupScan {
             SegmentTable table,
             GroupIndex.Source source,
             IntConsumer rebuildRequests,
+            LongConsumer emptyTokens,
             Span span,
             Consumer<@Nullable List<Page>> callback) {
         this.table = table;
         this.source = source;
         this.rebuildRequests = rebuildRequests;
+        this.emptyTokens = emptyTokens;
         this.span = span;
         this.callback = callback;
         end = requireNonNull(span.end());
@@ -115,6 +122,11 @@ final class GroupScan {
                 batchTokenCount = 1;
                 advance();
             } else {
+                for (int index = 0; pages != null && index < pages.size(); index++) {
+                    if (pages.get(index).rows().isEmpty()) {
+                        emptyTokens.accept(batch.get(index).getFirstToken());
+                    }
+                }
                 batchTokenCount = Math.min(MAX_BATCH_TOKENS, 2 * batchTokenCount);
                 addPages(pages, lastToken);
             }

@@ -8,6 +8,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -110,8 +111,8 @@ final class IndexSegment {
      *
      * @param loopTokenCount the number of tokens in all lists of the event loop
      */
-    boolean addRow(byte[] key, int valueLength, int loopTokenCount) {
-        writtenBytes += key.length + valueLength;
+    boolean addRow(byte[] key, int rowBytes, int loopTokenCount) {
+        writtenBytes += rowBytes;
         int group = Keys.getGroup(key);
         return group != Keys.NO_GROUP && addToken(group, Keys.getToken(key), loopTokenCount);
     }
@@ -146,6 +147,15 @@ final class IndexSegment {
             tokensByGroup.remove(group);
         }
         return true;
+    }
+
+    /** Returns whether the segment has changed. */
+    boolean removeGroups(IntPredicate isRemoved) {
+        int[] groups = tokensByGroup.keySet().intStream().filter(isRemoved).toArray();
+        for (int group : groups) {
+            tokenCount -= tokensByGroup.remove(group).length;
+        }
+        return groups.length > 0;
     }
 
     void addAll(IndexSegment other, int loopTokenCount) {

@@ -100,12 +100,12 @@ final class SegmentTable {
         return segment != null ? segment.findTokens(group) : isUnknown(number) ? null : LongArrays.EMPTY_ARRAY;
     }
 
-    void addRow(byte[] key, int valueLength) {
+    void addRow(byte[] key, int rowBytes) {
         int number = IndexSegment.getNumber(Keys.getToken(key));
         IndexSegment segment = findOrCreate(number);
         if (segment != null) {
             int oldCount = segment.getTokenCount();
-            if (segment.addRow(key, valueLength, tokenCount)) {
+            if (segment.addRow(key, rowBytes, tokenCount)) {
                 recordChange(number, segment.getTokenCount() - oldCount);
             }
         }
@@ -118,6 +118,15 @@ final class SegmentTable {
             int oldCount = segment.getTokenCount();
             if (edit.test(segment)) {
                 recordChange(number, segment.getTokenCount() - oldCount);
+            }
+        }
+    }
+
+    /** Like {@link #update}, for each segment that has rows. */
+    void updateExisting(Predicate<IndexSegment> edit) {
+        for (int number = 0; number < IndexSegment.COUNT; number++) {
+            if (segments[number] != null) {
+                update(number, edit);
             }
         }
     }

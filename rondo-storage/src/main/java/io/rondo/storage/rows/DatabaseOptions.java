@@ -56,6 +56,7 @@ final class DatabaseOptions implements AutoCloseable {
     private final BloomFilter flushFilter = new BloomFilter(FLUSH_BLOOM_BITS_PER_KEY);
     private final CompactionPacer pacer;
     private final DatabaseListener listener;
+    private final CompactionFilters filters;
     private final Options options = createBaseOptions();
     private final Options flushOptions;
     private final Options databaseOptions;
@@ -65,7 +66,12 @@ final class DatabaseOptions implements AutoCloseable {
             new EnvOptions().setBytesPerSync(BYTES_PER_SYNC).setWritableFileMaxBufferSize(CompactionPacer.SLICE_BYTES);
 
     /** The listeners run on RocksDB's threads, and must not block. */
-    DatabaseOptions(RowStoreOptions storeOptions, Consumer<Status> errorListener, Runnable compactionListener) {
+    DatabaseOptions(
+            RowStoreOptions storeOptions,
+            Consumer<Status> errorListener,
+            Runnable compactionListener,
+            Consumer<Throwable> filterFailureListener) {
+        filters = new CompactionFilters(filterFailureListener);
         long flushBytes = (long) storeOptions.writeBufferBytes() * storeOptions.loopCount();
         pacer = new CompactionPacer(storeOptions.loopCount(), flushBytes, System.nanoTime());
         listener = new DatabaseListener(pacer, errorListener, compactionListener);
@@ -96,6 +102,7 @@ final class DatabaseOptions implements AutoCloseable {
                         .setNoBlockCache(false)
                         .setBlockCache(blockCache)
                         .setCacheIndexAndFilterBlocks(true));
+        filters.installIn(databaseOptions);
     }
 
     /** A file with an erased block has fewer records than it states. That option has no setter. */
@@ -159,6 +166,10 @@ final class DatabaseOptions implements AutoCloseable {
         return writeOptions;
     }
 
+    CompactionFilters getFilters() {
+        return filters;
+    }
+
     CompactionPacer getPacer() {
         return pacer;
     }
@@ -177,6 +188,7 @@ final class DatabaseOptions implements AutoCloseable {
         flushOptions.close();
         options.close();
         listener.close();
+        filters.close();
 
         flushFilter.close();
         filter.close();

@@ -61,6 +61,10 @@ final class FullCompaction {
         }
     }
 
+    synchronized boolean isSuspended() {
+        return isSuspended;
+    }
+
     /** Aborts the running compactions, which deletes their output. RocksDB would choose the same ones again, so it may start none. */
     synchronized void suspendCompactions() throws IOException {
         if (!isSuspended) {

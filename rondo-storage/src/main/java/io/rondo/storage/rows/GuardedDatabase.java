@@ -83,7 +83,11 @@ final class GuardedDatabase implements AutoCloseable {
         metadata = StoreMetadata.createEmpty(storeOptions.loopCount());
         damageFilters = new DamageFilters(directory.getPath());
         tables = new TableCatalog(host::executeImport);
-        options = new DatabaseOptions(storeOptions, this::onBackgroundError, this::refreshTablesLater);
+        options = new DatabaseOptions(
+                storeOptions,
+                this::onBackgroundError,
+                this::refreshTablesLater,
+                cause -> host.onFailure(new IOException("the compaction filter failed", cause)));
     }
 
     /** Opens the database. Unless {@code isNew} is set, a missing database means that all rows are lost. */

@@ -96,9 +96,7 @@ public final class LoopRowStore implements RowStore {
             return;
         }
         buffers.addChange(journalPosition, writes);
-        if (cache.apply(writes)) {
-            groupIndex.apply(writes);
-        }
+        groupIndex.apply(writes, cache.apply(writes));
         if (!getDamage().isEmpty()) {
             markRepaired(writes);
         }
@@ -356,6 +354,10 @@ public final class LoopRowStore implements RowStore {
 
     RowCache getCache() {
         return cache;
+    }
+
+    GroupIndex getGroupIndex() {
+        return groupIndex;
     }
 
     int getLoopIndex() {

@@ -2,10 +2,11 @@ package io.rondo.storage.rows;
 
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
+import java.lang.foreign.SymbolLookup;
 import java.lang.invoke.MethodHandle;
 import org.jspecify.annotations.Nullable;
 
-/** A function of the C library, for calls that are too rare for their cost to matter. */
+/** A native function, by default of the C library, for calls that are too rare for their cost to matter. */
 final class NativeFunction {
     static final boolean IS_LINUX = "Linux".equals(System.getProperty("os.name"));
 
@@ -13,9 +14,12 @@ final class NativeFunction {
     private final MethodHandle handle;
 
     NativeFunction(String name, FunctionDescriptor descriptor) {
-        Linker linker = Linker.nativeLinker();
+        this(Linker.nativeLinker().defaultLookup(), name, descriptor);
+    }
+
+    NativeFunction(SymbolLookup library, String name, FunctionDescriptor descriptor) {
         this.name = name;
-        this.handle = linker.downcallHandle(linker.defaultLookup().findOrThrow(name), descriptor);
+        this.handle = Linker.nativeLinker().downcallHandle(library.findOrThrow(name), descriptor);
     }
 
     @Nullable

@@ -6,6 +6,7 @@ import io.rondo.storage.journal.FlushTracker;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.function.ToLongFunction;
 
 /** The rows of a node. It has no threads of its own. */
@@ -17,6 +18,7 @@ public final class SharedRowStore implements FlushTracker, AutoCloseable {
     private final List<LoopRowStore> loops = new ArrayList<>();
     private final RowWriter writer;
     private final DiskSpaceMonitor diskSpace;
+    private final GarbageCompaction garbageCompaction;
     private final RowStoreHost host;
 
     /** The caches change in steps of this size, so that their ends are not cut off again and again. */
@@ -31,6 +33,7 @@ public final class SharedRowStore implements FlushTracker, AutoCloseable {
         largeDataBytes = LARGE_DATA_RATIO * options.rowCacheBytes() * options.loopCount();
         database = new RowDatabase(options, host, isNew);
         diskSpace = new DiskSpaceMonitor(options, database);
+        garbageCompaction = new GarbageCompaction(database);
         writer = new RowWriter(database, diskSpace, host, loops);
         for (int loopIndex = 0; loopIndex < options.loopCount(); loopIndex++) {
             loops.add(new LoopRowStore(options, database, writer, diskSpace, host, loopIndex));
@@ -44,6 +47,10 @@ public final class SharedRowStore implements FlushTracker, AutoCloseable {
 
     public RowWriter getWriter() {
         return writer;
+    }
+
+    public GarbageCompaction getGarbageCompaction() {
+        return garbageCompaction;
     }
 
     public DiskSpaceMonitor getDiskSpaceMonitor() {
@@ -82,6 +89,12 @@ public final class SharedRowStore implements FlushTracker, AutoCloseable {
                 host.onFailure(e);
             }
         });
+    }
+
+    public void removeFromGroupIndexes(IntPredicate isRetiredGroup) {
+        for (LoopRowStore loop : loops) {
+            host.executeOnLoop(loop.getLoopIndex(), () -> loop.getGroupIndex().removeGroups(isRetiredGroup));
+        }
     }
 
     /** Takes the memory that indexes and filters need now from the row caches. */

@@ -50,6 +50,10 @@ final class DataCursor extends BlockCursor {
         return valueLength;
     }
 
+    MemorySegment getValueView() {
+        return bytes.asSlice(position - valueLength, valueLength);
+    }
+
     byte[] getValue() {
         byte[] value = new byte[valueLength];
         MemorySegment.copy(bytes, JAVA_BYTE, position - valueLength, value, 0, valueLength);

@@ -1,5 +1,6 @@
 package io.rondo.storage.table;
 
+import io.rondo.protocol.row.RowFilter;
 import io.rondo.protocol.row.Span;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
@@ -22,7 +23,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Follows the table files of a database. A lookup sees the rows as of the last {@link #refresh}, without the memtable. A
- * compaction changes no row, so a refresh after it only frees the space of its inputs. Thread-safe.
+ * compaction removes only garbage, so a refresh after it only frees the space of its inputs. Thread-safe.
  */
 public final class TableCatalog implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(TableCatalog.class);
@@ -75,15 +76,39 @@ public final class TableCatalog implements AutoCloseable {
         }
         TableSet set = retainCurrentSet();
         try {
-            TableFile file = set.streamMembers()
-                    .filter(member -> member.name().endsWith(description.fileName()))
-                    .findAny()
-                    .map(TableSet.Member::file)
-                    .orElse(null);
+            TableFile file = findFile(set, description);
             return file != null && file.restoreMetadata();
         } finally {
             set.release();
         }
+    }
+
+    /**
+     * The fraction of a file that each of {@code filters} removes, or null if the file has been deleted or is unreadable. Blocks on the disk.
+     *
+     * @param phase from 0 to 1; selects the sampled blocks
+     */
+    public double @Nullable [] estimateGarbageRatios(
+            SstFileMetaData description, List<RowFilter> filters, double phase) {
+        try {
+            TableSet set = retainCurrentSet();
+            try {
+                TableFile file = findFile(set, description);
+                return file == null ? null : GarbageSample.estimateRatios(file, description.size(), filters, phase);
+            } finally {
+                set.release();
+            }
+        } catch (IOException _) {
+            return null; // Reads and the scrub report damage.
+        }
+    }
+
+    private static @Nullable TableFile findFile(TableSet set, SstFileMetaData description) {
+        return set.streamMembers()
+                .filter(member -> member.name().endsWith(description.fileName()))
+                .findAny()
+                .map(TableSet.Member::file)
+                .orElse(null);
     }
 
     private TableSet retainCurrentSet() throws IOException {

@@ -2,10 +2,12 @@ package io.rondo.storage.rows;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rondo.protocol.api.DiskPressure;
 import io.rondo.protocol.host.RowFile;
 import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Page;
 import io.rondo.protocol.row.Row;
+import io.rondo.protocol.row.RowFilter;
 import io.rondo.protocol.row.Span;
 import io.rondo.protocol.row.Write;
 import java.io.IOException;
@@ -128,6 +130,55 @@ class GroupIndexTest {
 
         assertThat(scanRows(2, 100)).hasSizeGreaterThan(100);
         assertThat(scanRows(2, 100)).hasSize(1);
+    }
+
+    @Test
+    void compactedTokensLeaveTheIndexAfterAScan() throws IOException {
+        IntStream.range(0, 4).forEach(index -> write(createRow(index, SPARSE_GROUP, 9)));
+        removeGroupByCompaction(SPARSE_GROUP);
+        scanRows(SPARSE_GROUP, 100);
+        write(createRow(TOKEN_COUNT - 1, DENSE_GROUP, 0));
+        fixture.flushWrites();
+        long readCount = countReads();
+
+        assertThat(scanRows(SPARSE_GROUP, 100)).isEmpty();
+        assertThat(countReads()).isEqualTo(readCount);
+    }
+
+    @Test
+    void retiredGroupLeavesTheIndex() {
+        writeDenseAndSparseRows();
+        fixture.store.removeFromGroupIndexes(group -> group == SPARSE_GROUP);
+        fixture.runTasks();
+        expectedRows.keySet().removeIf(key -> Keys.getGroup(key) == SPARSE_GROUP);
+
+        assertThat(scanRows(SPARSE_GROUP, 100)).isEmpty();
+    }
+
+    @Test
+    void rewriteOfACachedRowThatACompactionHasRemovedIsIndexed() throws IOException {
+        writeDenseAndSparseRows();
+        IntStream.range(0, TOKEN_COUNT).forEach(index -> write(createRow(index, 2, 9)));
+        Write.Put row = createRow(7, 2, 9);
+        fixture.flushWrites();
+        fixture.readPage(Span.ofKey(row.key()));
+        removeGroupByCompaction(2);
+        scanRows(2, 100);
+        assertThat(scanRows(2, 100)).isEmpty();
+
+        write(row);
+
+        assertThat(scanRows(2, 100)).hasSize(1);
+    }
+
+    private void removeGroupByCompaction(int group) throws IOException {
+        fixture.flushWrites();
+        RowFilter filter = (key, value) -> Keys.getGroup(key) == group ? null : value;
+        fixture.store.getGarbageCompaction().setFilters(filter, () -> filter);
+        for (int step = 0; step < 20; step++) {
+            var _ = fixture.store.getGarbageCompaction().runStep(DiskPressure.HIGH);
+        }
+        expectedRows.keySet().removeIf(key -> Keys.getGroup(key) == group);
     }
 
     @Test

@@ -31,8 +31,8 @@ public final class LocalCluster implements AutoCloseable {
     private static final int SPARE_HOST_COUNT = 100;
 
     /** Light nodes, with few ranges so that a short run has many requests on each, and scrubs each several times. */
-    private static final List<String> START_OPTIONS =
-            List.of("--profile=small", "--loops=2", "--ranges=64", "--set=scrub_interval_ms=100");
+    private static final List<String> START_OPTIONS = List.of(
+            "--profile=small", "--loops=2", "--ranges=64", "--set=scrub_interval_ms=100", "--set=sweep_interval_ms=5");
     /** These change the fault file and then wait for each running node to read it, so they must not overlap. */
     private static final Set<String> EXCLUSIVE_COMMANDS =
             Set.of("skew", "delay", "loss", "partition", "heal", "pause", "resume");

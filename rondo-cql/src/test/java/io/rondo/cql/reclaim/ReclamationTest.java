@@ -3,29 +3,30 @@ package io.rondo.cql.reclaim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rondo.cql.command.ReclaimCommand;
+import io.rondo.cql.row.StoredRow;
 import io.rondo.cql.schema.Schema;
 import io.rondo.cql.testing.CheckedDatabase;
 import io.rondo.cql.testing.TestSession;
+import io.rondo.protocol.api.DiskPressure;
 import io.rondo.protocol.api.Failure;
-import io.rondo.protocol.host.StorageUsage;
 import io.rondo.protocol.ring.ClockGaps;
-import io.rondo.protocol.row.Keys;
-import io.rondo.protocol.row.Page;
-import io.rondo.protocol.row.Span;
+import io.rondo.protocol.ring.FeatureLevel;
+import io.rondo.protocol.row.Row;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-final class SweeperTest {
+final class ReclamationTest {
     private final TestSession session = new TestSession(
             "CREATE TABLE items (player int, item int, name text, lease int, PRIMARY KEY (player, item))");
     private final CheckedDatabase database = session.getDatabase();
-    private final Sweeper sweeper =
-            new Sweeper(database, CheckedDatabase.RANGES, 1, database, range -> true, session::getSchema);
+    private final RowRewriter rewriter = createRewriter(true);
+    private LocalExpiry expiry = createExpiry(session::getSchema);
 
     @Test
     void deletesExpiredOutcomesOfColdAndHotTokens() {
@@ -90,21 +91,20 @@ final class SweeperTest {
     }
 
     /** Only a read that starts after a schema change waits for every statement that was planned before it. */
-    @ParameterizedTest
-    @ValueSource(strings = {"ALTER TABLE players DROP coins", "DROP TABLE players"})
-    void ignoresSchemaChangeDuringTheRead(String schemaChange) {
+    @Test
+    void ignoresColumnThatIsDroppedDuringTheRead() {
         session.define("CREATE TABLE players (id int PRIMARY KEY, coins int)");
         IntStream.range(0, 200).forEach(id -> session.run("UPDATE players SET coins = 5 WHERE id = " + id));
         database.advanceSeconds(3600);
         database.getCommands().clear();
         database.setReadListener(_ -> {
             database.setReadListener(_ -> {});
-            session.define(schemaChange);
+            session.define("ALTER TABLE players DROP coins");
         });
 
-        sweeper.runStep(StorageUsage.EMPTY);
+        rewriter.runStep();
         assertThat(database.getCommands()).isEmpty();
-        sweeper.runStep(StorageUsage.EMPTY);
+        rewriter.runStep();
         assertThat(database.getCommands()).isNotEmpty();
     }
 
@@ -122,6 +122,23 @@ final class SweeperTest {
         assertThat(session.run(query)).hasSize(1).isEqualTo(expected);
     }
 
+    /** A bound waits only for the statements that precede the schema of its pass. */
+    @Test
+    void keepsATableThatIsDroppedAfterTheBound() {
+        insertItem(0, 0, "TTL 0");
+        insertItem(1, 0, "TTL 1");
+        database.advanceSeconds(2);
+        compact();
+        session.define("DROP TABLE items");
+        database.setFailure(Failure.UNAVAILABLE);
+        compact();
+        assertThat(database.getRowCount()).isOne();
+
+        database.setFailure(null);
+        compact();
+        assertThat(database.getRowCount()).isZero();
+    }
+
     @Test
     void keepsADroppedTableUntilEveryMajorityStoresItsFence() {
         IntStream.range(0, 200).forEach(player -> insertItem(player, 0, "TTL 0"));
@@ -131,54 +148,90 @@ final class SweeperTest {
         AtomicLong storedVersion = new AtomicLong(6);
         CoveredSchema covered = new CoveredSchema(
                 () -> schema, version -> CompletableFuture.completedFuture(version <= storedVersion.get()));
-        Sweeper nodeSweeper = new Sweeper(database, CheckedDatabase.RANGES, 1, database, _ -> true, covered);
+        expiry = createExpiry(covered);
 
         database.advanceSeconds(3600);
-        IntStream.range(0, 1000).forEach(_ -> nodeSweeper.runStep(StorageUsage.EMPTY));
+        compact();
         assertThat(database.getRowCount()).isEqualTo(200);
 
         storedVersion.set(7);
-        IntStream.range(0, 1000).forEach(_ -> nodeSweeper.runStep(StorageUsage.EMPTY));
+        compact();
         assertThat(database.getRowCount()).isZero();
     }
 
     @Test
-    void samplesBetweenPassesAndSurvivesFailures() {
+    void removesNothingWithoutABoundAndSurvivesFailures() {
         insertItem(0, 0, "TTL 1");
         sweep();
-        assertThat(database.getReadCount()).isEqualTo(20);
 
         database.advanceSeconds(3600);
         database.setFailure(Failure.UNAVAILABLE);
         sweep();
+        assertThat(database.getRowCount()).isOne();
         database.setFailure(null);
         sweep();
         assertThat(database.getRowCount()).isZero();
     }
 
     @Test
-    void oneSampleOfDenseGarbageReclaimsAllOfIt() {
+    void removesExpiredRowsWithoutReadsOrCommands() {
         IntStream.range(0, 5000).forEach(player -> insertItem(player, 0, "TTL 1"));
         database.advanceSeconds(2);
         database.getCommands().clear();
-        IntStream.range(0, 10).forEach(_ -> sweeper.runStep(StorageUsage.EMPTY));
+        compact();
 
         assertThat(database.getRowCount()).isZero();
-        assertThat(database.getCommands()).hasSizeLessThan(100);
+        assertThat(database.getCommands()).isEmpty();
+        assertThat(database.getReadCount()).isZero();
     }
 
     @Test
-    void keepsRowsThatWereWrittenAfterTheRead() {
+    void transactionsDeleteAllGarbageBelowTheFeatureLevel() {
+        session.setFeatureLevel(FeatureLevel.PREVIOUS);
+        session.define("CREATE TABLE players (id int PRIMARY KEY)");
+        session.run("INSERT INTO players (id) VALUES (1)");
+        session.define("DROP TABLE players");
+        RowRewriter upgradingRewriter = createRewriter(false);
+        IntStream.range(0, 200).forEach(_ -> upgradingRewriter.runStep());
+        IntStream.range(0, 5000).forEach(item -> insertItem(item < 100 ? item : 0, item, "TTL 1"));
+        insertItem(0, -1, "REQUEST_ID now()");
+        database.advanceSeconds(90_000);
+
+        IntStream.range(0, 200).forEach(_ -> upgradingRewriter.runStep());
+
+        assertThat(database.getRowCount()).as("one item and one horizon").isEqualTo(2);
+    }
+
+    /** A replica that has compacted a row must supply the same input as one that has not. */
+    @Test
+    void filteringInStepsGivesTheBytesOfFilteringOnce() {
+        session.define("CREATE TABLE players (id int PRIMARY KEY, badges map<int, int>)");
+        for (int ttlSeconds : List.of(50, 0, 10, 700, 30)) {
+            session.run("UPDATE players USING TTL %d SET badges[%1$d] = 1 WHERE id = 1".formatted(ttlSeconds));
+            database.advanceSeconds(1);
+        }
+        List<Row> rows = database.getRows();
+        List<Row> compactedRows = rows;
+        for (int step = 0; step < 100; step++) {
+            database.advanceSeconds(10);
+            GarbageFilter filter = GarbageFilter.ofTime(database.getClusterMicros(), ClockGaps.NONE);
+            compactedRows = filter.filterRows(compactedRows);
+            assertThat(compactedRows).usingRecursiveComparison().isEqualTo(filter.filterRows(rows));
+        }
+        assertThat(StoredRow.decodeAll(compactedRows.getFirst().value()).getCellCount())
+                .isOne();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsRowsThatWereWrittenAfterTheRead(boolean hidesExpiredRows) {
+        database.setHidesExpiredRows(hidesExpiredRows);
         IntStream.range(0, 300).forEach(item -> insertItem(0, 2 * item, "TTL 1"));
         database.advanceSeconds(2);
-        List<ReclaimCommand> commands = new Garbage(database.getClusterMicros(), ClockGaps.NONE, 0, _ -> false)
-                .createCommands(
-                        Span.ofInterval(Keys.getTokenStart(Long.MIN_VALUE), Keys.getTokenEnd(Long.MAX_VALUE)),
-                        new Page(database.getRows(), false),
-                        0);
+        ReclaimCommand command = ReclaimCommand.ofRows(ReclaimCommand.coverRun(database.getRows()));
         insertItem(0, 200, "TTL 0");
         insertItem(0, 401, "TTL 0");
-        commands.forEach(database::execute);
+        database.execute(command);
 
         assertThat(session.run("SELECT item FROM items")).containsExactly("200", "401");
         assertThat(database.getRowCount()).isLessThan(5);
@@ -212,7 +265,7 @@ final class SweeperTest {
 
         database.advanceSeconds(3600);
         sweep();
-        assertThat(database.getCommands()).hasSize(1);
+        assertThat(StoredRow.hasTtl(database.getRows().getFirst().value())).isFalse();
         assertThat(session.run("SELECT writetime(name) FROM items")).isEqualTo(expected);
     }
 
@@ -221,6 +274,23 @@ final class SweeperTest {
     }
 
     private void sweep() {
-        IntStream.range(0, 200).forEach(_ -> sweeper.runStep(StorageUsage.EMPTY));
+        IntStream.range(0, 200).forEach(_ -> rewriter.runStep());
+        compact();
+    }
+
+    private void compact() {
+        for (int step = 0; step < 3; step++) {
+            expiry.runStep(DiskPressure.NONE);
+            database.removeGarbage(expiry);
+        }
+    }
+
+    private RowRewriter createRewriter(boolean compactsGarbage) {
+        return new RowRewriter(
+                database, CheckedDatabase.RANGES, database, () -> compactsGarbage, _ -> true, session::getSchema);
+    }
+
+    private LocalExpiry createExpiry(Supplier<Schema> schemas) {
+        return new LocalExpiry(database, database, CheckedDatabase.RANGES, database, schemas, 0);
     }
 }

@@ -1,0 +1,39 @@
+# Expiry in compactions
+
+## Problem
+
+The [sweep](reclamation.md) read every row, read each victim again, and deleted it through consensus. In a run of 71 minutes it deleted 4,400 rows a second while 8,000 arrived, and made about 60% of the
+file reads. Disk use and reads never levelled off, and no metric showed it.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| A faster sweep | Its cost stays a read and a share of a transaction for each row. |
+| Outcomes in files by time, which are dropped whole | Not built. It helps neither TTLs nor dropped tables, and copies, backups, the archive and the scrub would each need a second store. |
+| A compaction filter that uses the local clock | A wrong clock would delete live rows. |
+| **A compaction filter below a bound of the range** | Chosen. |
+
+## Why replicas may differ in their garbage
+
+A replica gets a bound `B` from a read of the range and a barrier: it has durably applied every transaction that was proposed up to `B`, and a majority is complete that far. It may then remove what has expired at `B`.
+
+| Observer | Why it sees no difference |
+|---|---|
+| A transaction | Its input omits what has expired at its *proposed* timestamp. That is above the bound of every replica that can still supply rows for it. The commit timestamp is not known when rows are read during the vote. Limits count the remaining rows only. |
+| A read | Its probes return a completeness of at least `B`, so a row that another replica lacks is expired or unsettled, and never live. |
+| A request ID | An outcome is removed only if the range's [horizon](request-outcomes.md) contains its time. A command ignores such an outcome even where it is still stored. One transaction a minute extends each horizon. |
+| The limit on a command's input | The input cannot omit outcomes, because only the horizon tells which are garbage, and that is in another token. So an ID past retention gets the same result for an oversized input as for a removed outcome, and the coordinator tells the two apart afterwards. |
+| A statement on a dropped table | The bound's read waits for every statement of an older schema. |
+| The scrub | It omits what has expired at the watermark. |
+| A node of 0.6.0 | Nothing is removed below feature level 0.7.0, and replicas refuse the epochs before it. Until then a simple sweep runs. |
+
+A deletion that a query has started can race with a `DROP`, and then writes different rows of the dropped table at two replicas. Nothing reads them.
+
+## What went wrong
+
+- RocksDB's Java class for a filter factory corrupted the heap at the first `open`: the library called its destructor in place of `ValidateOptions`. Both the factory and the filter now come from the C interface.
+- A callback attaches RocksDB's thread to the JVM, and such a thread can deadlock the exit of the process. The filter's destructor detaches it.
+- The table index skipped writes that replace a cached row. The cache can now hold a row that the files have lost, so a scan would have missed its rewrite.
+- A transaction cannot have a limit on the garbage that it skips, because replicas would disagree on it. Instead a replica that skips 2,048 rows in a run submits their deletion.
+- New writes reach an old file late or never. A thread samples 16 blocks of five files a second, and rewrites a file of which a quarter is garbage. The same samples give the backlog.
