@@ -29,6 +29,7 @@ final class WorkloadArguments {
             "--mix",
             "--read-versions",
             "--token-shard",
+            "--mean-items",
             "--shape",
             "--stock",
             "--shared",
@@ -100,6 +101,12 @@ final class WorkloadArguments {
             description = "diorama: use only the players in this one of COUNT equal parts of the token ring.")
     private String tokenShard = "0/1";
 
+    @Option(
+            names = "--mean-items",
+            paramLabel = "COUNT",
+            description = "diorama: the mean size of an inventory. Above 20 the sizes are uneven; 2500 gives 500 KB.")
+    private int meanItemCount = DioramaWorkload.DEFAULT_ITEM_COUNT;
+
     @Option(names = "--shape", paramLabel = "NAME", description = "drop: one of ${COMPLETION-CANDIDATES}.")
     private DropShape dropShape = DropShape.DECREMENT;
 
@@ -123,7 +130,8 @@ final class WorkloadArguments {
     /** Returns those of {@link #SPECIFIC_OPTIONS} that the chosen workload takes. */
     List<String> getSupportedOptions() {
         return switch (name) {
-            case DIORAMA -> List.of("--players", "--distribution", "--mix", "--read-versions", "--token-shard");
+            case DIORAMA ->
+                List.of("--players", "--distribution", "--mix", "--read-versions", "--token-shard", "--mean-items");
             case TRADE -> List.of("--players", "--distribution");
             case DROP -> List.of("--players", "--distribution", "--shape", "--stock", "--shared");
             case UNPREPARED, BATCH, LARGE_VALUE, LARGE_PARTITION, PAGED, QUEUE -> List.of("--size");
@@ -145,7 +153,8 @@ final class WorkloadArguments {
         Distribution players = requireNonNullElse(distribution, isDiorama ? Distribution.ZIPF : Distribution.UNIFORM);
         return switch (name) {
             case DIORAMA ->
-                new DioramaWorkload(data, Mix.parse(mix), players, readVersions, TokenShard.parse(tokenShard));
+                new DioramaWorkload(
+                        data, Mix.parse(mix), players, readVersions, TokenShard.parse(tokenShard), meanItemCount);
             case TRADE -> new TradeWorkload(data, players);
             case DROP ->
                 dropShape == DropShape.CLAIM

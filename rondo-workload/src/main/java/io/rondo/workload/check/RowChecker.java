@@ -16,11 +16,7 @@ public final class RowChecker {
         this.layout = layout;
         this.violations = violations;
         this.overwrites = new OverwriteChecker(
-                Math.multiplyExact(layout.partitionCount(), layout.rowsPerPartition()),
-                writerId,
-                finishedWriterIds,
-                layout::describeRow,
-                violations);
+                layout.countAllRows(), writerId, finishedWriterIds, layout::describeRow, violations);
     }
 
     /** Registers a write that is about to be sent. */

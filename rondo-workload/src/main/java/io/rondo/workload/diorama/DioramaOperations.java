@@ -14,7 +14,6 @@ import java.util.function.IntToLongFunction;
  * because Cassandra does not order the two kinds against each other.
  */
 final class DioramaOperations {
-    static final int ITEMS_PER_PLAYER = 20;
 
     private static final OperationType READ = OperationType.read("read");
     private static final OperationType SLICE = OperationType.read("slice");
@@ -26,6 +25,7 @@ final class DioramaOperations {
     private final RowChecker items;
     private final PreparedStatement selectWallet;
     private final PreparedStatement selectItem;
+    private final PreparedStatement selectFirstSlice;
     private final PreparedStatement selectSlice;
     private final PreparedStatement updateItem;
     private final PreparedStatement updateWallet;
@@ -42,10 +42,10 @@ final class DioramaOperations {
         selectWallet = connection.prepare(data, "SELECT version, payload FROM $keyspace.wallets WHERE player = ?");
         selectItem =
                 connection.prepare(data, "SELECT item, payload FROM $keyspace.inventory WHERE player = ? AND item = ?");
-        selectSlice = connection.prepare(
-                data,
-                "SELECT item, payload FROM $keyspace.inventory WHERE player = ? AND item >= 0 LIMIT "
-                        + ITEMS_PER_PLAYER);
+        String slice = "SELECT item, payload FROM $keyspace.inventory WHERE player = ? AND item >= %s LIMIT "
+                + Inventories.ITEMS_PER_PAGE;
+        selectFirstSlice = connection.prepare(data, slice.formatted("0"));
+        selectSlice = connection.prepare(data, slice.formatted("?"));
         updateItem =
                 connection.prepare(data, "UPDATE $keyspace.inventory SET payload = ? WHERE player = ? AND item = ?");
         updateWallet = connection.prepare(
@@ -68,10 +68,13 @@ final class DioramaOperations {
                 response -> read.checkRows(response.rows()));
     }
 
-    Operation readSlice(int player) {
-        RowChecker.PendingRead read = items.beginRead(player, 0, ITEMS_PER_PLAYER, false);
+    Operation readSlice(int player, int firstItem) {
+        RowChecker.PendingRead read = items.beginRead(player, firstItem, Inventories.ITEMS_PER_PAGE, false);
+        long playerId = playerIds.applyAsLong(player);
         return Operation.of(
-                SLICE, selectSlice.bind(playerIds.applyAsLong(player)), response -> read.checkRows(response.rows()));
+                SLICE,
+                firstItem == 0 ? selectFirstSlice.bind(playerId) : selectSlice.bind(playerId, firstItem),
+                response -> read.checkRows(response.rows()));
     }
 
     Operation writeItem(int player, int item) {

@@ -1,6 +1,6 @@
 package io.rondo.workload.diorama;
 
-import static io.rondo.workload.diorama.DioramaOperations.ITEMS_PER_PLAYER;
+import static io.rondo.workload.diorama.Inventories.ITEMS_PER_PAGE;
 import static java.util.Objects.requireNonNull;
 
 import com.datastax.oss.driver.api.core.cql.BatchStatement;
@@ -30,19 +30,25 @@ import org.jspecify.annotations.Nullable;
 
 /** Point reads, inventory slices, plain writes of items and CAS on wallets. It runs unchanged against Cassandra. */
 public final class DioramaWorkload implements Workload {
+    public static final int DEFAULT_ITEM_COUNT = ITEMS_PER_PAGE;
+
     private final DataOptions data;
     private final Players players;
     private final Mix mix;
     private final Distribution distribution;
     private final boolean readVersions;
-    private final RowLayout inventories;
+    private final Inventories inventories;
+
+    /** The inventories of the players that the distribution can choose. */
+    private final RowLayout activeItems;
+
     private final long writerId = FinishedWriters.generateWriterId();
     private final Violations violations = new Violations();
     private final WalletChecker wallets;
     private @Nullable RowChecker items;
 
     public DioramaWorkload(DataOptions data, Mix mix, Distribution distribution) {
-        this(data, mix, distribution, false, TokenShard.WHOLE_RING);
+        this(data, mix, distribution, false, TokenShard.WHOLE_RING, DEFAULT_ITEM_COUNT);
     }
 
     /**
@@ -51,16 +57,23 @@ public final class DioramaWorkload implements Workload {
      * @param readVersions whether all wallets are read before the run; without that or a preload, the first CAS on a
      *     wallet that an earlier run changed is not applied
      * @param shard restricts the preload and the run to the players whose tokens it contains
+     * @param meanItemCount above the default, the inventories are uneven
      */
     public DioramaWorkload(
-            DataOptions data, Mix mix, Distribution distribution, boolean readVersions, TokenShard shard) {
+            DataOptions data,
+            Mix mix,
+            Distribution distribution,
+            boolean readVersions,
+            TokenShard shard,
+            int meanItemCount) {
         this.data = data;
         this.players = shard.selectPlayers(data);
         this.mix = mix;
         this.distribution = distribution;
         this.readVersions = readVersions;
         int activePlayerCount = distribution.countActivePlayers(players.count());
-        this.inventories = new RowLayout(players.ids(), activePlayerCount, ITEMS_PER_PLAYER, Payload.ROW_PAYLOAD_BYTES);
+        this.inventories = new Inventories(players, meanItemCount);
+        this.activeItems = inventories.createLayout(activePlayerCount);
         this.wallets = new WalletChecker(players.ids(), activePlayerCount, writerId, violations);
     }
 
@@ -79,13 +92,13 @@ public final class DioramaWorkload implements Workload {
                     "CREATE TABLE IF NOT EXISTS $keyspace.inventory (player bigint, item int, payload blob, "
                             + "PRIMARY KEY (player, item))",
                     FinishedWriters.CREATE_TABLE);
-            writers.preload(players.count(), this::preparePreload);
+            writers.preload(inventories.getFirstPage(players.count()), this::preparePreload);
         }
-        items = new RowChecker(inventories, writerId, writers.readWriters(), violations);
+        items = new RowChecker(activeItems, writerId, writers.readWriters(), violations);
         if (readVersions) {
             cluster.runAll(
                     "read versions",
-                    inventories.partitionCount(),
+                    activeItems.partitionCount(),
                     connection -> prepareOperations(connection)::readWallet);
         }
     }
@@ -100,13 +113,13 @@ public final class DioramaWorkload implements Workload {
             if (choice < mix.read()) {
                 return random.nextBoolean()
                         ? operations.readWallet(player)
-                        : operations.readItem(player, random.nextInt(ITEMS_PER_PLAYER));
+                        : operations.readItem(player, inventories.chooseItem(player, random));
             }
             if (choice < mix.read() + mix.slice()) {
-                return operations.readSlice(player);
+                return operations.readSlice(player, inventories.choosePageStart(player, random));
             }
             return choice < mix.read() + mix.slice() + mix.write()
-                    ? operations.writeItem(player, random.nextInt(ITEMS_PER_PLAYER))
+                    ? operations.writeItem(player, inventories.chooseItem(player, random))
                     : operations.updateWallet(player);
         };
     }
@@ -114,11 +127,20 @@ public final class DioramaWorkload implements Workload {
     @Override
     public void checkFinalState(Cluster cluster) {
         // One step for both tables, so that an unreadable wallet does not keep the inventories from being checked.
-        cluster.runAll("check wallets and inventories", 2 * inventories.partitionCount(), connection -> {
-            DioramaOperations operations = prepareOperations(connection);
-            return index ->
-                    index % 2 == 0 ? readWrittenWallet(operations, index / 2) : readWrittenItems(operations, index / 2);
-        });
+        cluster.runAll(
+                "check wallets and inventories",
+                2 * inventories.getFirstPage(activeItems.partitionCount()),
+                connection -> {
+                    DioramaOperations operations = prepareOperations(connection);
+                    return index -> {
+                        int player = activeItems.findPartition(index / 2 * ITEMS_PER_PAGE);
+                        int firstItem = (index / 2 - inventories.getFirstPage(player)) * ITEMS_PER_PAGE;
+                        if (index % 2 == 1) {
+                            return readWrittenItems(operations, player, firstItem);
+                        }
+                        return firstItem == 0 ? readWrittenWallet(operations, player) : null;
+                    };
+                });
         if (!requireNonNull(items).hasUnknownWrites()) {
             new FinishedWriters(cluster, data).addWriter(writerId);
         }
@@ -129,18 +151,23 @@ public final class DioramaWorkload implements Workload {
         return violations;
     }
 
-    /** Returns, for each player, one batch with all of that player's rows. */
+    /** Returns one batch for each page of items. A player's first also has the wallet. */
     private IntFunction<Statement<?>> preparePreload(Connection connection, Payload payload) {
         PreparedStatement insertWallet =
                 connection.prepare(data, "INSERT INTO $keyspace.wallets (player, version, payload) VALUES (?, 0, ?)");
         PreparedStatement insertItem =
                 connection.prepare(data, "INSERT INTO $keyspace.inventory (player, item, payload) VALUES (?, ?, ?)");
-        return player -> {
-            long playerId = inventories.getKey(player);
-            BatchStatementBuilder batch = BatchStatement.builder(BatchType.UNLOGGED)
-                    .addStatement(insertWallet.bind(playerId, WalletChecker.encodePayload(payload, playerId)));
-            for (int item = 0; item < ITEMS_PER_PLAYER; item++) {
-                batch.addStatement(insertItem.bind(playerId, item, inventories.encodePayload(payload, player, item)));
+        RowLayout allItems = inventories.createLayout(players.count());
+        return page -> {
+            int player = allItems.findPartition(page * ITEMS_PER_PAGE);
+            int firstItem = (page - inventories.getFirstPage(player)) * ITEMS_PER_PAGE;
+            long playerId = allItems.getKey(player);
+            BatchStatementBuilder batch = BatchStatement.builder(BatchType.UNLOGGED);
+            if (firstItem == 0) {
+                batch.addStatement(insertWallet.bind(playerId, WalletChecker.encodePayload(payload, playerId)));
+            }
+            for (int item = firstItem; item < firstItem + ITEMS_PER_PAGE; item++) {
+                batch.addStatement(insertItem.bind(playerId, item, allItems.encodePayload(payload, player, item)));
             }
             return batch.build();
         };
@@ -154,15 +181,15 @@ public final class DioramaWorkload implements Workload {
         return wallets.isWritten(player) ? operations.readWallet(player) : null;
     }
 
-    private @Nullable Operation readWrittenItems(DioramaOperations operations, int player) {
+    private @Nullable Operation readWrittenItems(DioramaOperations operations, int player, int firstItem) {
         RowChecker itemChecker = requireNonNull(items);
-        int[] writtenItems = IntStream.range(0, ITEMS_PER_PLAYER)
+        int[] writtenItems = IntStream.range(firstItem, firstItem + ITEMS_PER_PAGE)
                 .filter(item -> itemChecker.isWritten(player, item))
                 .toArray();
         return switch (writtenItems.length) {
             case 0 -> null;
             case 1 -> operations.readItem(player, writtenItems[0]);
-            default -> operations.readSlice(player);
+            default -> operations.readSlice(player, firstItem);
         };
     }
 }

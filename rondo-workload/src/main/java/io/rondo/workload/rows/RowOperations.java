@@ -77,9 +77,9 @@ final class RowOperations {
 
     /** Reads a whole partition, with one request for each page. */
     Operation readPartition(int partition, boolean reversed) {
-        int firstRow = reversed ? layout.rowsPerPartition() - 1 : 0;
-        BoundStatement statement = bindSlice(partition, firstRow, layout.rowsPerPartition(), reversed);
-        return readPage(statement.setPageSize(PAGE_ROW_COUNT), partition, layout.rowsPerPartition(), reversed);
+        int firstRow = reversed ? layout.countRows(partition) - 1 : 0;
+        BoundStatement statement = bindSlice(partition, firstRow, layout.countRows(partition), reversed);
+        return readPage(statement.setPageSize(PAGE_ROW_COUNT), partition, layout.countRows(partition), reversed);
     }
 
     Operation writeRow(int partition, int row) {
@@ -116,7 +116,7 @@ final class RowOperations {
     }
 
     private Operation readPage(BoundStatement statement, int partition, int remainingCount, boolean reversed) {
-        int firstRow = reversed ? remainingCount - 1 : layout.rowsPerPartition() - remainingCount;
+        int firstRow = reversed ? remainingCount - 1 : layout.countRows(partition) - remainingCount;
         // One more than a page, so that a full page that wrongly claims to be the last is caught.
         RowChecker.PendingRead read =
                 checker.beginRead(partition, firstRow, Math.min(remainingCount, PAGE_ROW_COUNT + 1), reversed);

@@ -50,7 +50,7 @@ public enum RowShape {
 
     Operation chooseOperation(RowOperations operations, RowLayout layout, SplittableRandom random) {
         int partition = random.nextInt(layout.partitionCount());
-        int rowCount = layout.rowsPerPartition();
+        int rowCount = layout.countRows(0);
         return switch (this) {
             case UNPREPARED ->
                 random.nextBoolean() ? operations.readUnprepared(partition) : operations.writeUnprepared(partition);

@@ -84,7 +84,7 @@ public final class RowWorkload implements Workload {
     }
 
     private int countBatchesPerPartition() {
-        return Math.ceilDiv(layout.rowsPerPartition(), PRELOAD_BATCH_ROW_COUNT);
+        return Math.ceilDiv(layout.countRows(0), PRELOAD_BATCH_ROW_COUNT);
     }
 
     private IntFunction<Statement<?>> preparePreload(Connection connection, Payload payload) {
@@ -92,7 +92,7 @@ public final class RowWorkload implements Workload {
         return index -> {
             int partition = index / countBatchesPerPartition();
             int firstRow = index % countBatchesPerPartition() * PRELOAD_BATCH_ROW_COUNT;
-            int endRow = Math.min(firstRow + PRELOAD_BATCH_ROW_COUNT, layout.rowsPerPartition());
+            int endRow = Math.min(firstRow + PRELOAD_BATCH_ROW_COUNT, layout.countRows(0));
             BatchStatementBuilder batch = BatchStatement.builder(BatchType.UNLOGGED);
             for (int row = firstRow; row < endRow; row++) {
                 batch.addStatement(
