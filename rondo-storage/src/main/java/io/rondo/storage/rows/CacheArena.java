@@ -5,14 +5,17 @@ import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_CHAR;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
+import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 
 import it.unimi.dsi.fastutil.HashCommon;
 import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.concurrent.Executor;
 
 /**
- * A lossy map from tokens to blocks of bytes outside the heap. Blocks are allocated in a ring, and found through a set-associative
+ * A lossy map to blocks of bytes outside the heap. The ID of a root block is its token, and child blocks have IDs of their own. Blocks are allocated in a ring, and found through a set-associative
  * index. The oldest block is overwritten, or moved to the new end if it was {@linkplain #markUsed used}, which closes the gaps of removed ones. An
  * address counts the bytes ever allocated, so an overwritten block is recognized by its address alone.
  *
@@ -24,11 +27,15 @@ final class CacheArena implements AutoCloseable {
 
     private static final int MAX_BLOCK_BYTES = 36 << 10;
     private static final int ALIGNMENT = 64;
-    /** {@code token:8 capacity:2 wasUsed:1}, and padding. */
+    private static final ValueLayout.OfLong BIG_ENDIAN_LONG = JAVA_LONG_UNALIGNED.withOrder(ByteOrder.BIG_ENDIAN);
+    /** {@code id:8 capacity:2 wasUsed:1 isChild:1} */
     private static final int HEADER_BYTES = 12;
+
+    static final int MAX_CAPACITY = MAX_BLOCK_BYTES - HEADER_BYTES;
 
     private static final int CAPACITY_OFFSET = 8;
     private static final int WAS_USED_OFFSET = 10;
+    private static final int IS_CHILD_OFFSET = 11;
 
     /** Bounds the time of an allocation. */
     private static final int MAX_MOVED_BYTES = 128 << 10;
@@ -37,7 +44,7 @@ final class CacheArena implements AutoCloseable {
     private static final int SET_BYTES = 64;
 
     private static final int RING_BYTES_PER_SET = 4096;
-    /** A slot holds a block's address, in units of the alignment, above this many bits of its token's hash. */
+    /** A slot holds a block's address, in units of the alignment, above this many bits of its ID's hash. */
     private static final int TAG_BITS = 12;
 
     private static final long TAG_MASK = (1 << TAG_BITS) - 1;
@@ -50,7 +57,7 @@ final class CacheArena implements AutoCloseable {
     private final long ringOffset;
     private final long ringBytes;
     private final long firstAddress;
-    /** For each token bucket, the address below which its blocks are invalid. */
+    /** For each token bucket, the address below which its root blocks are invalid. */
     private final long[] validAddresses = new long[TokenBuckets.COUNT];
 
     private long oldestAddress;
@@ -95,9 +102,9 @@ final class CacheArena implements AutoCloseable {
         }
     }
 
-    /** Selects the block of {@code token} and returns whether there is one. */
-    boolean selectBlock(long token) {
-        long hash = HashCommon.mix(token);
+    /** Selects the block with {@code id} and returns whether there is one. */
+    boolean selectBlock(long id, boolean isChild) {
+        long hash = HashCommon.mix(id);
         long setOffset = getSetOffset(hash);
         for (int i = 0; i < SET_BYTES; i += Long.BYTES) {
             long slot = bytes.get(JAVA_LONG, setOffset + i);
@@ -105,9 +112,11 @@ final class CacheArena implements AutoCloseable {
                 continue;
             }
             long address = (slot >>> TAG_BITS) * ALIGNMENT;
-            if (address >= oldestAddress && address >= validAddresses[TokenBuckets.getBucket(token)]) {
+            if (address >= oldestAddress && (isChild || address >= validAddresses[TokenBuckets.getBucket(id)])) {
                 selectAddress(setOffset + i, address);
-                if (selectedOffset < ringOffset + usableBytes && bytes.get(JAVA_LONG, selectedOffset) == token) {
+                if (selectedOffset < ringOffset + usableBytes
+                        && bytes.get(JAVA_LONG, selectedOffset) == id
+                        && bytes.get(JAVA_BOOLEAN, selectedOffset + IS_CHILD_OFFSET) == isChild) {
                     return true;
                 }
             }
@@ -125,23 +134,24 @@ final class CacheArena implements AutoCloseable {
         selectedOffset = ringOffset + address % ringBytes;
     }
 
-    /** Allocates and selects a block of at least {@code length} bytes for {@code token}, which must have none. */
-    void allocateBlock(long token, int length) {
+    /** Allocates and selects a block of at least {@code length} bytes for {@code id}, which must have none. */
+    void allocateBlock(long id, boolean isChild, int length) {
         int blockBytes = (HEADER_BYTES + length + ALIGNMENT - 1) & -ALIGNMENT;
         int movedBytes = 0;
         for (wrapAtEnd(); nextAddress + blockBytes > oldestAddress + ringBytes; wrapAtEnd()) {
             movedBytes += evictOldestBlock(movedBytes < MAX_MOVED_BYTES);
         }
-        takeNextAddress(findOldestSlot(getSetOffset(HashCommon.mix(token))), token, blockBytes);
-        bytes.set(JAVA_LONG, selectedOffset, token);
+        takeNextAddress(findOldestSlot(getSetOffset(HashCommon.mix(id))), id, blockBytes);
+        bytes.set(JAVA_LONG, selectedOffset, id);
+        bytes.set(JAVA_BOOLEAN, selectedOffset + IS_CHILD_OFFSET, isChild);
         bytes.set(JAVA_CHAR, selectedOffset + CAPACITY_OFFSET, (char) (blockBytes - HEADER_BYTES));
         bytes.set(JAVA_BOOLEAN, selectedOffset + WAS_USED_OFFSET, false);
         memory.populateBeyond(selectedOffset);
     }
 
-    private void takeNextAddress(long slotOffset, long token, int blockBytes) {
+    private void takeNextAddress(long slotOffset, long id, int blockBytes) {
         selectAddress(slotOffset, nextAddress);
-        bytes.set(JAVA_LONG, slotOffset, ((nextAddress / ALIGNMENT) << TAG_BITS) | (HashCommon.mix(token) & TAG_MASK));
+        bytes.set(JAVA_LONG, slotOffset, ((nextAddress / ALIGNMENT) << TAG_BITS) | (HashCommon.mix(id) & TAG_MASK));
         nextAddress += blockBytes;
     }
 
@@ -162,17 +172,17 @@ final class CacheArena implements AutoCloseable {
             return 0;
         }
         long offset = ringOffset + address % ringBytes;
-        long token = bytes.get(JAVA_LONG, offset);
+        long id = bytes.get(JAVA_LONG, offset);
         int blockBytes = HEADER_BYTES + bytes.get(JAVA_CHAR, offset + CAPACITY_OFFSET);
         boolean isMoved = canMove
                 && bytes.get(JAVA_BOOLEAN, offset + WAS_USED_OFFSET)
-                && selectBlock(token)
+                && selectBlock(id, bytes.get(JAVA_BOOLEAN, offset + IS_CHILD_OFFSET))
                 && selectedAddress == address;
         oldestAddress += blockBytes;
         if (!isMoved) {
             return 0;
         }
-        takeNextAddress(selectedSlotOffset, token, blockBytes);
+        takeNextAddress(selectedSlotOffset, id, blockBytes);
         MemorySegment.copy(bytes, offset, bytes, selectedOffset, blockBytes);
         bytes.set(JAVA_BOOLEAN, selectedOffset + WAS_USED_OFFSET, false);
         return blockBytes;
@@ -197,7 +207,7 @@ final class CacheArena implements AutoCloseable {
         bytes.set(JAVA_LONG, selectedSlotOffset, 0);
     }
 
-    /** Removes the blocks of a range of tokens, and of other tokens in the same buckets. */
+    /** Removes the root blocks of a range of tokens, and of other tokens in the same buckets. */
     void removeBlocks(long firstToken, long lastToken) {
         Arrays.fill(
                 validAddresses, TokenBuckets.getBucket(firstToken), TokenBuckets.getBucket(lastToken) + 1, nextAddress);
@@ -214,6 +224,10 @@ final class CacheArena implements AutoCloseable {
 
     int readInt(int blockOffset) {
         return bytes.get(JAVA_INT, selectedOffset + HEADER_BYTES + blockOffset);
+    }
+
+    long readBigEndianLong(int blockOffset) {
+        return bytes.get(BIG_ENDIAN_LONG, selectedOffset + HEADER_BYTES + blockOffset);
     }
 
     void writeInt(int blockOffset, int value) {

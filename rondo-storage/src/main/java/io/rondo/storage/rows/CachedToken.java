@@ -1,329 +1,174 @@
 package io.rondo.storage.rows;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Row;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
-import java.util.Arrays;
+import io.rondo.storage.rows.CacheBlock.Item;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A reusable view of what the cache knows about one token: items in key order. Flags say whether an item's key has a
- * row, whether that is known, and whether the gap up to the next item is known to be empty. The cache can therefore
- * hold single rows, slices, and the head of a large partition, and answer that a row does not exist.
+ * A reusable cursor in what the cache knows about one token. That is one {@link CacheBlock}, the root, until it overflows and
+ * becomes a B-tree. The items of an inner block hold the lowest key and the ID of each child.
  *
- * <pre>
- * block  = header:4 slot:4* keySuffix* value*
- * header = wasLoadedWhole:1 itemCount:15 directoryLength:16   in bits
- * slot   = flags:3 keyEnd:13 valueEnd:16                    in bits
- * </pre>
- *
- * The directory is the slots and the key suffixes. Values are apart from it, so that a search reads few cache lines.
+ * <p>Any block can be evicted. A missing child counts as a leaf that knows nothing, and no ID is reused, so the descendants of
+ * a missing block stay unreachable. See journal/large-token-cache.md.
  */
 final class CachedToken {
-    private static final int MAX_DIRECTORY_BYTES = 4 << 10;
-    private static final int MAX_VALUES_BYTES = 28 << 10;
-    private static final int DIRECTORY_OFFSET = Integer.BYTES;
-    private static final int SLOT_BYTES = Integer.BYTES;
+    /** Leaves never merge. An interval that passes this many without a row is cheaper to cache anew. */
+    static final int MAX_SKIPPED_LEAF_COUNT = 32;
 
-    private static final int LOADED_WHOLE_FLAG = 1 << 31;
-    private static final int ITEM_COUNT_SHIFT = 16;
-    private static final int LENGTH_MASK = 0xFFFF;
+    private final CacheBlock block;
 
-    private static final int KEY_END_SHIFT = 16;
-    private static final int KEY_KNOWN = 1 << 29;
-    private static final int HAS_ROW = 1 << 30;
-    private static final int GAP_KNOWN = 1 << 31;
-    private static final int FLAGS = KEY_KNOWN | HAS_ROW | GAP_KNOWN;
-
-    private static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
-
-    private final CacheArena arena;
-    private final byte[] directory = new byte[MAX_DIRECTORY_BYTES];
-
-    private final ByteBuf newSlots = Unpooled.buffer(MAX_DIRECTORY_BYTES);
-    private final ByteBuf newKeys = Unpooled.buffer(MAX_DIRECTORY_BYTES);
-    private final ByteBuf newValues = Unpooled.buffer(MAX_VALUES_BYTES);
+    /** The IDs of the blocks below the root, down to the current one. */
+    private final LongArrayList path = new LongArrayList();
 
     private long token;
-    private boolean hasBlock;
-    private boolean wasLoadedWhole;
-    private int itemCount;
-    private int directoryLength;
+    private long lastChildId;
+    private byte @Nullable [] leafStart;
+    private byte @Nullable [] leafEnd;
 
     CachedToken(CacheArena arena) {
-        this.arena = arena;
+        block = new CacheBlock(arena);
     }
 
-    /** Points this view at {@code newToken} and returns whether the cache knows anything about it. */
-    boolean load(long newToken) {
+    /** The block at the cursor. */
+    CacheBlock getBlock() {
+        return block;
+    }
+
+    boolean isAtRoot() {
+        return path.isEmpty();
+    }
+
+    /** Moves to the root of {@code newToken}, and returns whether the cache has one. */
+    boolean seekRoot(long newToken) {
         token = newToken;
-        hasBlock = arena.selectBlock(newToken);
-        int header = hasBlock ? arena.readInt(0) : 0;
-        wasLoadedWhole = (header & LOADED_WHOLE_FLAG) != 0;
-        itemCount = (header & ~LOADED_WHOLE_FLAG) >>> ITEM_COUNT_SHIFT;
-        directoryLength = header & LENGTH_MASK;
-        if (hasBlock) {
-            arena.readBytes(DIRECTORY_OFFSET, directory, 0, directoryLength);
-        }
-        return hasBlock;
+        path.clear();
+        leafStart = null;
+        leafEnd = null;
+        return block.loadRoot(newToken);
     }
 
-    /** Whether loading the token whole would add nothing: that was done, or the token is too large. */
-    boolean wasLoadedWhole() {
-        return wasLoadedWhole;
+    /** Moves to the leaf of {@code key}, and returns whether the cache has its token. */
+    boolean seekKey(byte[] key) {
+        return seekLeaf(key, false, false);
     }
 
-    /** The view must be loaded again before its next use. */
-    void markLoadedWhole() {
-        if (hasBlock) {
-            arena.writeInt(0, arena.readInt(0) | LOADED_WHOLE_FLAG);
-        } else {
-            forgetItems();
-        }
+    /** Like {@link #seekKey}, for the keys above {@code boundary} or below it. It also finds the bounds of the leaf. */
+    boolean seekBoundary(byte[] boundary, boolean isBelow) {
+        return seekLeaf(boundary, isBelow, true);
     }
 
-    private void forgetItems() {
-        wasLoadedWhole = true;
-        clearNewBlock();
-        storeNewBlock();
-    }
-
-    /** {@code item} may be -1. */
-    private int getSlot(int item) {
-        return item < 0 ? 0 : (int) INT.get(directory, item * SLOT_BYTES);
-    }
-
-    /** The offset in the directory. {@code item} may be the number of items. */
-    private int getKeyOffset(int item) {
-        return itemCount * SLOT_BYTES + ((getSlot(item - 1) & ~FLAGS) >>> KEY_END_SHIFT);
-    }
-
-    /** The offset in the block. {@code item} may be the number of items. */
-    private int getValueOffset(int item) {
-        return DIRECTORY_OFFSET + directoryLength + (getSlot(item - 1) & LENGTH_MASK);
-    }
-
-    private int getSuffixLength(int item) {
-        return getKeyOffset(item + 1) - getKeyOffset(item);
-    }
-
-    private int getValueLength(int item) {
-        return getValueOffset(item + 1) - getValueOffset(item);
-    }
-
-    /** The index of the first item at or above {@code key}, or the number of items. */
-    int findItem(byte[] key) {
-        int low = 0;
-        int high = itemCount;
-        while (low < high) {
-            int middle = (low + high) >>> 1;
-            if (compareKey(middle, key) < 0) {
-                low = middle + 1;
-            } else {
-                high = middle;
+    private boolean seekLeaf(byte[] key, boolean isBelow, boolean needsBounds) {
+        boolean hasRoot = seekRoot(Keys.getToken(key));
+        while (block.isInner()) {
+            block.markUsed();
+            int item = block.findItem(key);
+            item = Math.max(0, !isBelow && block.isItemAt(item, key) ? item : item - 1);
+            if (needsBounds) {
+                leafStart = block.getKey(item);
+                leafEnd = item + 1 < block.getItemCount() ? block.getKey(item + 1) : leafEnd;
             }
+            path.add(block.getChildId(item));
+            block.loadChild(token, path.topLong());
         }
-        return low;
+        return hasRoot;
     }
 
-    private int compareKey(int item, byte[] key) {
-        return Arrays.compareUnsigned(
-                directory, getKeyOffset(item), getKeyOffset(item + 1), key, Keys.TOKEN_LENGTH, key.length);
+    /** {@code start} itself, unless the leaf of {@link #seekBoundary} starts above it. */
+    byte[] clampStart(byte[] start) {
+        return leafStart == null ? start : Keys.max(start, leafStart);
     }
 
-    boolean isItemAt(int item, byte[] key) {
-        return item < itemCount && compareKey(item, key) == 0;
-    }
-
-    boolean isKeyKnown(int item) {
-        return (getSlot(item) & KEY_KNOWN) != 0;
-    }
-
-    boolean hasRow(int item) {
-        return (getSlot(item) & HAS_ROW) != 0;
-    }
-
-    /** Whether no row exists strictly between {@code item}, which may be -1, and the next item. */
-    boolean isGapKnown(int item) {
-        return (getSlot(item) & GAP_KNOWN) != 0;
-    }
-
-    byte[] getKey(int item) {
-        int suffixOffset = getKeyOffset(item);
-        int suffixLength = getKeyOffset(item + 1) - suffixOffset;
-        byte[] key = Keys.allocate(token, suffixLength);
-        System.arraycopy(directory, suffixOffset, key, Keys.TOKEN_LENGTH, suffixLength);
-        return key;
-    }
-
-    byte[] getValue(int item) {
-        byte[] value = new byte[getValueLength(item)];
-        arena.readBytes(getValueOffset(item), value, 0, value.length);
-        return value;
-    }
-
-    /** Overwrites the value of {@code item} if it has a row with a value of the same length. */
-    boolean tryOverwriteValue(int item, byte[] value) {
-        if (!hasRow(item) || value.length != getValueLength(item)) {
-            return false;
-        }
-        arena.writeBytes(getValueOffset(item), value, 0, value.length);
-        return true;
-    }
-
-    /** Makes all keys up to {@code key} unknown, itself included. Returns whether the view is still valid. */
-    boolean forgetThrough(byte[] key) {
-        int endItem = findItem(key);
-        endItem += isItemAt(endItem, key) ? 1 : 0;
-        if (endItem == 0) {
-            return true;
-        }
-        int suffixLength = key.length - Keys.TOKEN_LENGTH;
-        if (endItem == 1 && !isKeyKnown(0) && getSuffixLength(0) == suffixLength) {
-            System.arraycopy(key, Keys.TOKEN_LENGTH, directory, getKeyOffset(0), suffixLength);
-            arena.writeBytes(DIRECTORY_OFFSET + getKeyOffset(0), key, Keys.TOKEN_LENGTH, suffixLength);
-            return true;
-        }
-        clearNewBlock();
-        addItem(getSlot(endItem - 1) & GAP_KNOWN, key);
-        copyItems(endItem, itemCount);
-        if (isNewBlockTooLarge()) {
-            forgetItems();
-        } else {
-            storeNewBlock();
-        }
-        return false;
+    /** {@code end} itself, unless the leaf of {@link #seekBoundary} ends below it. */
+    byte[] clampEnd(byte[] end) {
+        return leafEnd == null ? end : Keys.min(end, leafEnd);
     }
 
     /**
-     * Records that {@code rows}, in ascending order, are all the rows from {@code start} to the higher {@code end}. If
-     * the block would be too large, it keeps only this interval, or nothing. The view must be loaded again before its
-     * next use.
+     * Records that {@code rows}, in ascending order, are all the rows from {@code start} to the higher {@code end} of the same
+     * token. A leaf whose share of them fits no block forgets everything. The cursor must be moved before its next use.
      */
     void replaceInterval(byte[] start, byte[] end, List<Row> rows) {
-        if (!fitsInBlock(start, end, rows)) {
-            forgetItems();
+        byte[] from = start;
+        int rowIndex = 0;
+        for (int skippedCount = 0; Keys.ORDER.compare(from, end) < 0; skippedCount++) {
+            if (skippedCount == MAX_SKIPPED_LEAF_COUNT) {
+                forgetToken();
+                replaceInterval(start, end, rows);
+                return;
+            }
+            seekBoundary(from, false);
+            byte[] to = clampEnd(end);
+            int firstIndex = rowIndex;
+            while (rowIndex < rows.size()
+                    && Keys.ORDER.compare(rows.get(rowIndex).key(), to) < 0) {
+                rowIndex++;
+                skippedCount = 0;
+            }
+            List<Item> items = block.replaceInterval(from, to, rows.subList(firstIndex, rowIndex));
+            if (items != null) {
+                // The last item can mark the end of the leaf, and must not become a separator.
+                byte[] bound = leafEnd;
+                items.removeIf(item -> bound != null && Keys.ORDER.compare(item.key(), bound) >= 0);
+                splitBlock(items, false);
+            }
+            from = to;
+        }
+    }
+
+    private void forgetToken() {
+        seekRoot(token);
+        block.forgetItems();
+    }
+
+    /** Replaces the current block by several that hold {@code items}. The root keeps its position, and becomes their parent. */
+    private void splitBlock(List<Item> items, boolean isInner) {
+        List<List<Item>> parts = BlockLimits.partitionItems(items);
+        if (isAtRoot() && isInner && parts.size() == items.size()) {
+            forgetToken(); // The keys are so long that no block holds two.
             return;
         }
-        buildNewBlock(start, end, rows);
-        if (isNewBlockTooLarge()) {
-            itemCount = 0;
-            wasLoadedWhole = true;
-            buildNewBlock(start, end, rows);
-        }
-        storeNewBlock();
-    }
-
-    static boolean fitsInBlock(byte[] start, byte[] end, List<Row> rows) {
-        long directoryBytes = getItemBytes(start) + getItemBytes(end);
-        long valuesBytes = 0;
-        for (int index = 0; index < rows.size() && directoryBytes <= MAX_DIRECTORY_BYTES; index++) {
-            Row row = rows.get(index);
-            directoryBytes += getItemBytes(row.key());
-            valuesBytes += row.value().length;
-        }
-        return directoryBytes <= MAX_DIRECTORY_BYTES && valuesBytes <= MAX_VALUES_BYTES;
-    }
-
-    private static long getItemBytes(byte[] key) {
-        return (long) SLOT_BYTES + key.length - Keys.TOKEN_LENGTH;
-    }
-
-    private void buildNewBlock(byte[] start, byte[] end, List<Row> rows) {
-        int firstItem = findItem(start);
-        int endItem = findItem(end);
-        byte[] lastKey = rows.isEmpty() ? start : rows.getLast().key();
-        boolean hasItemAtEnd = isItemAt(endItem, end);
-        boolean isEndGapKnown = isGapKnown(endItem - 1);
-        // If end is the successor of the last key, the gap after that key lies outside the interval.
-        boolean isLastGapKnown = isEndGapKnown || !isSuccessor(end, lastKey);
-        int lastGapFlag = isLastGapKnown ? GAP_KNOWN : 0;
-
-        clearNewBlock();
-        copyItems(0, firstItem);
-        if (rows.isEmpty() || !Arrays.equals(rows.getFirst().key(), start)) {
-            int gapFlag = rows.isEmpty() ? lastGapFlag : GAP_KNOWN;
-            if (gapFlag == 0 || !isGapKnown(firstItem - 1)) {
-                addItem(KEY_KNOWN | gapFlag, start);
+        List<Item> entries = new ArrayList<>();
+        for (int index = 0; index < parts.size(); index++) {
+            boolean keepsId = index == 0 && !isAtRoot();
+            long id = keepsId ? path.topLong() : ++lastChildId;
+            block.loadChild(token, id);
+            block.storeItems(parts.get(index), isInner);
+            if (!keepsId) {
+                byte[] key = index == 0
+                        ? Keys.getTokenStart(token)
+                        : parts.get(index).getFirst().key();
+                entries.add(new Item(
+                        0, key, ByteBuffer.allocate(Long.BYTES).putLong(id).array()));
             }
         }
-        for (int i = 0; i < rows.size(); i++) {
-            Row row = rows.get(i);
-            newValues.writeBytes(row.value());
-            addItem(KEY_KNOWN | HAS_ROW | (i == rows.size() - 1 ? lastGapFlag : GAP_KNOWN), row.key());
+        if (isAtRoot()) {
+            block.loadRoot(token);
+            storeInnerBlock(entries);
+        } else if (!entries.isEmpty()) {
+            addToParent(entries);
         }
-        if (isLastGapKnown && !isEndGapKnown && !hasItemAtEnd) {
-            addItem(0, end);
+    }
+
+    /** Storing the children may have evicted the parent. */
+    private void addToParent(List<Item> entries) {
+        path.popLong();
+        if (isAtRoot() ? block.loadRoot(token) : block.loadChild(token, path.topLong())) {
+            List<Item> items = block.listItems();
+            items.addAll(block.findItem(entries.getFirst().key()), entries);
+            storeInnerBlock(items);
         }
-        copyItems(endItem, itemCount);
     }
 
-    private static boolean isSuccessor(byte[] successor, byte[] key) {
-        return successor.length == key.length + 1
-                && successor[key.length] == 0
-                && Arrays.equals(successor, 0, key.length, key, 0, key.length);
-    }
-
-    private void clearNewBlock() {
-        newSlots.clear();
-        newKeys.clear();
-        newValues.clear();
-    }
-
-    private boolean isNewBlockTooLarge() {
-        return newSlots.writerIndex() + newKeys.writerIndex() > MAX_DIRECTORY_BYTES
-                || newValues.writerIndex() > MAX_VALUES_BYTES;
-    }
-
-    /** Adds an item whose value, if it has one, was just written. */
-    private void addItem(int flags, byte[] key) {
-        newKeys.writeBytes(key, Keys.TOKEN_LENGTH, key.length - Keys.TOKEN_LENGTH);
-        newSlots.writeIntLE(flags | getNewEnds());
-    }
-
-    /** A slot without flags that ends where the new keys and values do. */
-    private int getNewEnds() {
-        return (newKeys.writerIndex() << KEY_END_SHIFT) + newValues.writerIndex();
-    }
-
-    private void copyItems(int firstItem, int endItem) {
-        if (firstItem == endItem) {
-            return;
+    private void storeInnerBlock(List<Item> items) {
+        if (BlockLimits.needsSplit(items)) {
+            splitBlock(items, true);
+        } else {
+            block.storeItems(items, true);
         }
-        int slotIncrease = getNewEnds() - (getSlot(firstItem - 1) & ~FLAGS);
-        for (int item = firstItem; item < endItem; item++) {
-            newSlots.writeIntLE(getSlot(item) + slotIncrease);
-        }
-        newKeys.writeBytes(directory, getKeyOffset(firstItem), getKeyOffset(endItem) - getKeyOffset(firstItem));
-        int valuesLength = getValueOffset(endItem) - getValueOffset(firstItem);
-        newValues.ensureWritable(valuesLength);
-        arena.readBytes(getValueOffset(firstItem), newValues.array(), newValues.writerIndex(), valuesLength);
-        newValues.writerIndex(newValues.writerIndex() + valuesLength);
-    }
-
-    private void storeNewBlock() {
-        int slotsLength = newSlots.writerIndex();
-        int newDirectoryLength = slotsLength + newKeys.writerIndex();
-        int blockLength = DIRECTORY_OFFSET + newDirectoryLength + newValues.writerIndex();
-        if (!hasBlock) {
-            arena.allocateBlock(token, blockLength);
-        } else if (blockLength > arena.getBlockCapacity()) {
-            // A block that has grown by a little is likely to do so again.
-            int spareBytes = blockLength < 2 * arena.getBlockCapacity() ? blockLength / 16 : 0;
-            arena.removeBlock();
-            arena.allocateBlock(token, blockLength + spareBytes);
-        }
-        arena.writeInt(
-                0,
-                (wasLoadedWhole ? LOADED_WHOLE_FLAG : 0)
-                        | ((slotsLength / SLOT_BYTES) << ITEM_COUNT_SHIFT)
-                        | newDirectoryLength);
-        arena.writeBytes(DIRECTORY_OFFSET, newSlots.array(), 0, slotsLength);
-        arena.writeBytes(DIRECTORY_OFFSET + slotsLength, newKeys.array(), 0, newKeys.writerIndex());
-        arena.writeBytes(DIRECTORY_OFFSET + newDirectoryLength, newValues.array(), 0, newValues.writerIndex());
     }
 }

@@ -15,14 +15,8 @@ final class LoopLookups {
     /** A span with at most this limit probably ends within the first blocks of a large token. */
     private static final int MAX_SMALL_ROW_LIMIT = 32;
 
-    /** A token that misses this often is too large for the row cache. Threads read it, so that the page cache can hold it. */
-    private static final int MAX_RECENT_MISSES = 32;
-
-    private static final int RECENT_TOKEN_COUNT = 4096;
-
     private final TableCatalog tables;
     private final DirectReader reader;
-    private final TokenCounts recentMisses = new TokenCounts(RECENT_TOKEN_COUNT, MAX_RECENT_MISSES);
 
     LoopLookups(TableCatalog tables, DirectReader reader) {
         this.tables = tables;
@@ -44,11 +38,9 @@ final class LoopLookups {
     }
 
     private @Nullable TableLookup tryStartLookup(Span span) {
-        long token = span.getFirstToken();
-        if (!reader.isAvailable() || token != span.getLastToken() || recentMisses.isSaturated(token)) {
+        if (!reader.isAvailable() || span.getFirstToken() != span.getLastToken()) {
             return null;
         }
-        recentMisses.increment(token);
         try {
             TableLookup lookup = tables.startLookup(span, DirectReader.TARGET_READ_BYTES);
             if (lookup.getRemainder() == null

@@ -59,6 +59,10 @@ final class PageBuilder {
                 (span.byteLimit() - byteCount));
     }
 
+    int getRowCount() {
+        return rows.size();
+    }
+
     boolean isFull() {
         return isFull;
     }

@@ -24,6 +24,9 @@ final class RowCache implements AutoCloseable {
     private final CacheArena arena;
     private final CachedToken cached;
 
+    /** The block at the cursor of {@link #cached}. */
+    private final CacheBlock block;
+
     /** The writes of the current {@link #apply} that replace a cached row, or are write-once. */
     private int replacedCount;
 
@@ -32,6 +35,7 @@ final class RowCache implements AutoCloseable {
     RowCache(long maxBytes, Executor backgroundExecutor) {
         arena = new CacheArena(maxBytes, backgroundExecutor);
         cached = new CachedToken(arena);
+        block = cached.getBlock();
     }
 
     /** The page of {@code span}, or null if the cache does not know all of it. */
@@ -48,21 +52,21 @@ final class RowCache implements AutoCloseable {
     @Nullable
     Page readKey(Span span) {
         byte[] key = span.start();
-        if (!cached.load(Keys.getToken(key))) {
+        if (!cached.seekKey(key)) {
             return null;
         }
-        int item = cached.findItem(key);
-        boolean hasItem = cached.isItemAt(item, key);
+        int item = block.findItem(key);
+        boolean hasItem = block.isItemAt(item, key);
         if (!isKeyKnown(item, hasItem)) {
             return null;
         }
-        Page page = PageBuilder.createKeyPage(span, hasItem && cached.hasRow(item) ? cached.getValue(item) : null);
-        arena.markUsed();
+        Page page = PageBuilder.createKeyPage(span, hasItem && block.hasRow(item) ? block.getValue(item) : null);
+        block.markUsed();
         return page;
     }
 
     private boolean isKeyKnown(int item, boolean hasItem) {
-        return hasItem ? cached.isKeyKnown(item) : cached.isGapKnown(item - 1);
+        return hasItem ? block.isKeyKnown(item) : block.isGapKnown(item - 1);
     }
 
     /** Adds the first rows of an interval to {@code page}. Returns the boundary where they end, or null if it is complete. */
@@ -71,33 +75,47 @@ final class RowCache implements AutoCloseable {
         if (Keys.ORDER.compare(span.start(), end) >= 0) {
             return null;
         }
-        if (span.getFirstToken() != span.getLastToken() || !cached.load(span.getFirstToken())) {
-            return SpanRead.getFirstBoundary(span);
+        byte[] boundary = SpanRead.getFirstBoundary(span);
+        if (span.getFirstToken() != span.getLastToken()) {
+            return boundary;
         }
-        byte[] boundary =
-                span.isReversed() ? readBackward(span.start(), end, page) : readForward(span.start(), end, page);
-        if (boundary == null) {
-            arena.markUsed();
+        for (int skippedCount = 0;
+                skippedCount <= CachedToken.MAX_SKIPPED_LEAF_COUNT && cached.seekBoundary(boundary, span.isReversed());
+                skippedCount++) {
+            int rowCount = page.getRowCount();
+            byte[] nextBoundary = span.isReversed() ? cached.clampStart(span.start()) : cached.clampEnd(end);
+            byte[] unknownBoundary = span.isReversed()
+                    ? readBackward(nextBoundary, boundary, page)
+                    : readForward(boundary, nextBoundary, page);
+            if (unknownBoundary != null) {
+                return unknownBoundary;
+            }
+            block.markUsed();
+            if (page.isFull() || Arrays.equals(nextBoundary, span.isReversed() ? span.start() : end)) {
+                return null;
+            }
+            boundary = nextBoundary;
+            skippedCount = page.getRowCount() > rowCount ? 0 : skippedCount;
         }
         return boundary;
     }
 
     /** Adds rows to {@code page}, and returns the first unknown key, or null if the page is complete. */
     private byte @Nullable [] readForward(byte[] start, byte[] end, PageBuilder page) {
-        int firstItem = cached.findItem(start);
-        if (!isKeyKnown(firstItem, cached.isItemAt(firstItem, start))) {
+        int firstItem = block.findItem(start);
+        if (!isKeyKnown(firstItem, block.isItemAt(firstItem, start))) {
             return start;
         }
-        int endItem = cached.findItem(end);
+        int endItem = block.findItem(end);
         for (int item = firstItem; item < endItem; item++) {
-            if (!cached.isKeyKnown(item)) {
-                return cached.getKey(item);
+            if (!block.isKeyKnown(item)) {
+                return block.getKey(item);
             }
             if (addRow(item, page)) {
                 return null;
             }
-            if (!cached.isGapKnown(item)) {
-                byte[] boundary = Keys.getSuccessor(cached.getKey(item));
+            if (!block.isGapKnown(item)) {
+                byte[] boundary = Keys.getSuccessor(block.getKey(item));
                 return Arrays.equals(boundary, end) ? null : boundary;
             }
         }
@@ -106,24 +124,24 @@ final class RowCache implements AutoCloseable {
 
     /** Adds rows to {@code page}, and returns the exclusive upper bound of the unknown keys, or null if complete. */
     private byte @Nullable [] readBackward(byte[] start, byte[] end, PageBuilder page) {
-        int firstItem = cached.findItem(start);
-        int endItem = cached.findItem(end);
+        int firstItem = block.findItem(start);
+        int endItem = block.findItem(end);
         int item = endItem - 1;
-        for (; item >= firstItem && cached.isGapKnown(item) && cached.isKeyKnown(item); item--) {
+        for (; item >= firstItem && block.isGapKnown(item) && block.isKeyKnown(item); item--) {
             if (addRow(item, page)) {
                 return null;
             }
         }
-        if (item < firstItem && isKeyKnown(firstItem, cached.isItemAt(firstItem, start))) {
+        if (item < firstItem && isKeyKnown(firstItem, block.isItemAt(firstItem, start))) {
             return null;
         }
-        return item == endItem - 1 ? end : cached.getKey(item + 1);
+        return item == endItem - 1 ? end : block.getKey(item + 1);
     }
 
     /** Adds the row of {@code item}, if it has one, and returns whether the page is full. */
     private boolean addRow(int item, PageBuilder page) {
-        if (cached.hasRow(item)) {
-            page.add(new Row(cached.getKey(item), cached.getValue(item)));
+        if (block.hasRow(item)) {
+            page.add(new Row(block.getKey(item), block.getValue(item)));
         }
         return page.isFull();
     }
@@ -134,7 +152,7 @@ final class RowCache implements AutoCloseable {
                 || (span.end() == null && page.rows().isEmpty())) {
             return;
         }
-        if (page.rows().size() > 1 && !CachedToken.fitsInBlock(span.start(), SpanRead.getEnd(span), page.rows())) {
+        if (page.rows().size() > 1 && !BlockLimits.fitsInBlock(span.start(), SpanRead.getEnd(span), page.rows())) {
             // That spares the next read the deleted keys before the first row.
             fill(span, new Page(page.rows().subList(0, 1), true));
             return;
@@ -145,14 +163,13 @@ final class RowCache implements AutoCloseable {
         while (lastIndex >= 0 && !Keys.isWriteOnce(rows.get(lastIndex).key())) {
             lastIndex--;
         }
-        cached.load(span.getFirstToken());
         if (lastIndex < 0) {
             cached.replaceInterval(covered.start(), SpanRead.getEnd(covered), rows);
         } else if (span.end() != null) {
             byte[] writeOnceKey = rows.get(lastIndex).key();
             cached.replaceInterval(writeOnceKey, SpanRead.getEnd(covered), rows.subList(lastIndex + 1, rows.size()));
-            cached.load(span.getFirstToken());
-            cached.forgetThrough(writeOnceKey);
+            cached.seekKey(writeOnceKey);
+            block.forgetThrough(writeOnceKey);
         }
     }
 
@@ -161,7 +178,7 @@ final class RowCache implements AutoCloseable {
      * scarce, only its second miss does, so that a single use displaces little.
      */
     boolean shouldLoadWhole(long token) {
-        return cached.load(token) ? !cached.wasLoadedWhole() : !isMemoryScarce();
+        return cached.seekRoot(token) ? !block.wasLoadedWhole() : !isMemoryScarce();
     }
 
     private boolean isMemoryScarce() {
@@ -186,20 +203,22 @@ final class RowCache implements AutoCloseable {
     }
 
     private boolean knowsBeginning(Span span) {
-        if (!cached.load(span.getFirstToken())) {
+        byte[] boundary = span.end() == null ? span.start() : SpanRead.getFirstBoundary(span);
+        if (!(span.end() != null && span.isReversed()
+                ? cached.seekBoundary(boundary, true)
+                : cached.seekKey(boundary))) {
             return false;
         }
-        byte[] boundary = span.end() == null ? span.start() : SpanRead.getFirstBoundary(span);
-        int item = cached.findItem(boundary);
-        boolean hasItem = cached.isItemAt(item, boundary);
+        int item = block.findItem(boundary);
+        boolean hasItem = block.isItemAt(item, boundary);
         return span.end() == null
                 ? isKeyKnown(item, hasItem)
-                : cached.isGapKnown(hasItem && !span.isReversed() ? item : item - 1);
+                : block.isGapKnown(hasItem && !span.isReversed() ? item : item - 1);
     }
 
     void markLoadedWhole(long token) {
-        cached.load(token);
-        cached.markLoadedWhole();
+        cached.seekRoot(token);
+        block.markLoadedWhole();
     }
 
     /** Leaves part of the cache's memory to others. */
@@ -212,7 +231,7 @@ final class RowCache implements AutoCloseable {
     }
 
     /**
-     * Loads a token once for consecutive writes that leave its block's layout unchanged. Returns false if, apart from write-once
+     * Loads a small token once for consecutive writes that leave its block's layout unchanged. Returns false if, apart from write-once
      * rows, the writes only replace rows that exist.
      */
     boolean apply(List<Write> writes) {
@@ -226,14 +245,16 @@ final class RowCache implements AutoCloseable {
                 arena.removeBlocks(token, Keys.getToken(interval.end()));
                 isLoaded = false;
             } else {
-                isLoaded = ((isLoaded && token == loadedToken) || cached.load(token)) && applyToLoadedToken(write);
+                isLoaded = ((isLoaded && token == loadedToken) || cached.seekKey(write.key()))
+                        && applyToLoadedToken(write)
+                        && cached.isAtRoot();
                 loadedToken = token;
             }
         }
         return replacedCount < writes.size();
     }
 
-    /** Returns whether the view of the token is still valid. */
+    /** Returns whether {@link #block}, the leaf of the written key, is still valid. */
     private boolean applyToLoadedToken(Write write) {
         byte[] key = write.key();
         if (write instanceof Write.DeleteInterval interval) {
@@ -242,15 +263,15 @@ final class RowCache implements AutoCloseable {
         }
         if (Keys.isWriteOnce(key)) {
             replacedCount++;
-            return cached.forgetThrough(key);
+            return block.forgetThrough(key);
         }
         byte[] value = write instanceof Write.Put put ? put.value() : null;
-        int item = cached.findItem(key);
-        boolean hasItem = cached.isItemAt(item, key);
-        if (value != null && hasItem && cached.isKeyKnown(item) && cached.hasRow(item)) {
+        int item = block.findItem(key);
+        boolean hasItem = block.isItemAt(item, key);
+        if (value != null && hasItem && block.isKeyKnown(item) && block.hasRow(item)) {
             replacedCount++;
         }
-        if (!isKeyKnown(item, hasItem) || (hasItem && value != null && cached.tryOverwriteValue(item, value))) {
+        if (!isKeyKnown(item, hasItem) || (hasItem && value != null && block.tryOverwriteValue(item, value))) {
             return true;
         }
         cached.replaceInterval(key, Keys.getSuccessor(key), value == null ? List.of() : List.of(new Row(key, value)));
