@@ -5,9 +5,10 @@ import com.datastax.oss.driver.api.core.cql.BatchStatementBuilder;
 import com.datastax.oss.driver.api.core.cql.BatchType;
 import com.datastax.oss.driver.api.core.cql.PreparedStatement;
 import com.datastax.oss.driver.api.core.cql.Statement;
+import org.HdrHistogram.Recorder;
 
 /**
- * The measurements of table-scans.md and reclamation.md, on a running cluster.
+ * The measurements of table-scans.md, reclamation.md and local-expiry.md, on a running cluster.
  *
  * <pre>
  * java -cp CLASSPATH_OF_RONDO_CLI ScanAndExpiry.java HOST EXPERIMENT...
@@ -16,9 +17,12 @@ import com.datastax.oss.driver.api.core.cql.Statement;
  * scan ROWS                        times scans of a table with one row in each partition
  * head ROWS                        times LIMIT 1 behind expired rows of one partition
  * churn RATE SECONDS DIRECTORY     writes unique keys with a TTL of 10 s, and prints the size of a node's rows directory
+ * retention RATE SECONDS           the same with a TTL of 60 s and request IDs that are retained for 60 s more; prints the metrics of HOST
  * </pre>
  */
 CqlSession session;
+Recorder latencies = new Recorder(2);
+LongAdder errorCount = new LongAdder();
 
 void main(String[] arguments) throws Exception {
     Iterator<String> words = List.of(arguments).iterator();
@@ -37,6 +41,7 @@ void main(String[] arguments) throws Exception {
                 case "scan" -> measureScan(size);
                 case "head" -> measureHead(size);
                 case "churn" -> measureChurn(size, Integer.parseInt(words.next()), new File(words.next()));
+                case "retention" -> measureRetention(size, Integer.parseInt(words.next()), arguments[0]);
                 default -> throw new IllegalArgumentException("unknown experiment " + experiment);
             }
         }
@@ -81,6 +86,46 @@ void measureChurn(int rate, int seconds, File directory) {
     }
 }
 
+void measureRetention(int rate, int seconds, String host) throws IOException {
+    createTable("retention");
+    PreparedStatement insert = session.prepare("INSERT INTO lab.retention (k, c, v) VALUES (?, 0, ?) USING TTL 60 AND REQUEST_ID ?");
+    Map<String, Double> previous = readMetrics(host);
+    for (int second = 0; second < seconds; second += 30) {
+        int firstKey = rate * second;
+        long startNanos = System.nanoTime();
+        executeAll(rate * 30, 900, 1_000_000_000 / rate, key -> {
+            long idMillis = System.currentTimeMillis() - TimeUnit.DAYS.toMillis(1) + 60_000;
+            return insert.bind(firstKey + key, createValue(200), new UUID(idMillis << 16 | 0x7000, Long.MIN_VALUE | firstKey + key));
+        });
+        Map<String, Double> before = previous;
+        Map<String, Double> after = readMetrics(host);
+        ToDoubleFunction<String> perWrite = name -> (after.get(name) - before.get(name)) / (rate * 30);
+        System.out.printf(
+                "%d s: %.0f/s, p99 %.1f ms, %d errors; rows %.0f MB, garbage %.0f MB, indexes %.1f MB, resident %.0f MB; for each write %.3f file reads, %.1f us%n",
+                second + 30,
+                rate * 30e9 / (System.nanoTime() - startNanos),
+                latencies.getIntervalHistogram().getValueAtPercentile(99) / 1e6,
+                errorCount.sumThenReset(),
+                after.get("rondo_row_disk_bytes") / 1e6,
+                after.getOrDefault("rondo_row_garbage_bytes", Double.NaN) / 1e6,
+                after.get("rondo_row_index_bytes") / 1e6,
+                after.get("process_resident_memory_bytes") / 1e6,
+                perWrite.applyAsDouble("rondo_row_file_reads_total"),
+                perWrite.applyAsDouble("process_cpu_seconds_total") * 1e6);
+        previous = after;
+    }
+}
+
+Map<String, Double> readMetrics(String host) throws IOException {
+    try (InputStream input = URI.create("http://" + host + ":9180/metrics").toURL().openStream()) {
+        return new String(input.readAllBytes())
+                .lines()
+                .map(line -> line.split(" "))
+                .filter(words -> words.length == 2)
+                .collect(Collectors.toMap(words -> words[0], words -> Double.valueOf(words[1])));
+    }
+}
+
 PreparedStatement createTable(String name) {
     session.execute("CREATE TABLE IF NOT EXISTS lab." + name + " (k int, c int, v blob, PRIMARY KEY (k, c))");
     return session.prepare("INSERT INTO lab." + name + " (k, c, v) VALUES (?, ?, ?) USING TTL ?");
@@ -110,18 +155,20 @@ void executeAll(int count, int concurrency, long intervalNanos, IntFunction<Stat
     for (int index = 0; index < count; index++) {
         LockSupport.parkNanos(startNanos + index * intervalNanos - System.nanoTime());
         permits.acquireUninterruptibly();
-        executeUntilSuccess(statements.apply(index), permits);
+        executeUntilSuccess(statements.apply(index), startNanos + index * intervalNanos, permits);
     }
     permits.acquireUninterruptibly(concurrency);
 }
 
-void executeUntilSuccess(Statement<?> statement, Semaphore permits) {
+void executeUntilSuccess(Statement<?> statement, long dueNanos, Semaphore permits) {
     session.executeAsync(statement).whenComplete((_, error) -> {
         if (error == null) {
+            latencies.recordValue(System.nanoTime() - dueNanos);
             permits.release();
         } else {
+            errorCount.increment();
             CompletableFuture.delayedExecutor(100, TimeUnit.MILLISECONDS)
-                    .execute(() -> executeUntilSuccess(statement, permits));
+                    .execute(() -> executeUntilSuccess(statement, dueNanos, permits));
         }
     });
 }
