@@ -5,6 +5,8 @@ import static org.awaitility.Awaitility.await;
 
 import com.datastax.oss.driver.api.core.CqlSession;
 import com.datastax.oss.driver.api.core.cql.Row;
+import com.datastax.oss.driver.api.core.cql.SimpleStatement;
+import com.datastax.oss.driver.api.core.servererrors.InvalidQueryException;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.rondo.cli.api.AdminClient;
 import io.rondo.server.backup.BackupMetadata;
@@ -18,6 +20,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -43,6 +46,8 @@ class ArchiveIT {
             source.start("--nodes 4");
             try (CqlSession session = source.connect(2)) {
                 workload.createRows(session);
+                session.execute(SimpleStatement.newInstance("CREATE INDEX ON game.wallets (coins)")
+                        .setTimeout(TestCluster.TIMEOUT));
                 workload.runTradesDuring(session, () -> {
                     runAdmin(source, "archive start " + archiveOptions);
                     source.run("kill --node 3");
@@ -74,6 +79,9 @@ class ArchiveIT {
                     .contains("the target has another restore");
             assertThat(runAdmin(target, restore).err()).contains("Resuming");
             checkCluster(target, marks.getLast());
+            try (CqlSession session = target.connect(1)) {
+                checkIndex(session, "game.wallets");
+            }
             assertThat(tryAdmin(target, restore).err()).contains("has or had a schema");
         }
     }
@@ -149,6 +157,10 @@ class ArchiveIT {
         assertThat(wallets.stream().mapToLong(row -> row.getLong("coins")).sum())
                 .isEqualTo(TradeWorkload.PLAYER_COUNT * TradeWorkload.INITIAL_COINS);
 
+        await().atMost(TestCluster.TIMEOUT)
+                .ignoreException(InvalidQueryException.class)
+                .untilAsserted(() -> checkIndex(session, "game.old_wallets"));
+
         runAdmin(cluster, restore + "repair.victims --partition 7 --partition 42");
         assertThat(session.execute("SELECT * FROM repair.victims")
                         .map(Row::getFormattedContents)
@@ -159,6 +171,19 @@ class ArchiveIT {
                         .toList());
         assertThat(tryAdmin(cluster, restore + "game.wallets").err()).contains("table game.wallets exists");
         assertThat(session.execute("SELECT * FROM game.wallets").all()).isEmpty();
+    }
+
+    private static void checkIndex(CqlSession session, String table) {
+        Map<Long, List<Long>> playersByCoins = session.execute("SELECT player, coins FROM " + table).all().stream()
+                .collect(Collectors.groupingBy(
+                        row -> row.getLong(1), Collectors.mapping(row -> row.getLong(0), Collectors.toList())));
+        assertThat(playersByCoins)
+                .isNotEmpty()
+                .allSatisfy((coins, players) -> assertThat(
+                                session.execute("SELECT player FROM " + table + " WHERE coins = " + coins)
+                                        .map(row -> row.getLong(0))
+                                        .all())
+                        .isEqualTo(players));
     }
 
     /** The later restore succeeds only if these have written nothing. */

@@ -119,10 +119,15 @@ class IndexIT {
         try {
             assertThatThrownBy(() -> execute("SELECT * FROM ks.crashed WHERE kind = 1"))
                     .hasMessageContaining("is still being built");
+            assertThat(execute("SELECT index_name, percent FROM system_views.index_builds")
+                            .one()
+                            .getString(0))
+                    .isEqualTo("crashed_kind_idx");
             cluster.run("heal");
             await().atMost(TestCluster.TIMEOUT)
                     .until(() -> !describeTable("crashed").contains("is being built"));
             assertThat(execute("SELECT * FROM ks.crashed WHERE kind = 1").all()).hasSize(6 * ITEMS_PER_PLAYER);
+            assertThat(execute("SELECT * FROM system_views.index_builds")).isEmpty();
         } finally {
             cluster.run("restart --node 3");
             await().atMost(TestCluster.TIMEOUT)

@@ -15,7 +15,9 @@ import org.springframework.dao.OptimisticLockingFailureException;
 import org.springframework.data.annotation.Id;
 import org.springframework.data.annotation.Version;
 import org.springframework.data.cassandra.core.CassandraAdminTemplate;
+import org.springframework.data.cassandra.core.CassandraPersistentEntitySchemaCreator;
 import org.springframework.data.cassandra.core.convert.MappingCassandraConverter;
+import org.springframework.data.cassandra.core.mapping.Indexed;
 import org.springframework.data.cassandra.core.mapping.Table;
 import org.springframework.data.cassandra.core.query.Criteria;
 import org.springframework.data.cassandra.core.query.Query;
@@ -23,17 +25,26 @@ import org.springframework.data.cassandra.core.query.Update;
 import org.springframework.data.cassandra.repository.CassandraRepository;
 import org.springframework.data.cassandra.repository.support.CassandraRepositoryFactory;
 import org.springframework.data.domain.PageRequest;
+import org.springframework.data.domain.Pageable;
 import org.springframework.data.domain.Slice;
 
 class SpringDataIT {
     @Table("wallets")
     public record Wallet(
             @Id String player,
-            long coins,
+            @Indexed long coins,
             Set<String> badges,
             @Version Long version) {}
 
-    public interface WalletRepository extends CassandraRepository<Wallet, String> {}
+    public interface WalletRepository extends CassandraRepository<Wallet, String> {
+        List<Wallet> findByCoins(long coins);
+
+        Slice<Wallet> findByCoins(long coins, Pageable page);
+
+        long countByCoins(long coins);
+
+        boolean existsByCoins(long coins);
+    }
 
     @Test
     void repositoryWithOptimisticLocking(@TempDir Path directory) throws IOException {
@@ -45,6 +56,9 @@ class SpringDataIT {
                 session.execute("USE game");
                 CassandraAdminTemplate template = new CassandraAdminTemplate(session, new MappingCassandraConverter());
                 template.createTable(true, Wallet.class);
+                new CassandraPersistentEntitySchemaCreator(
+                                template.getConverter().getMappingContext(), template)
+                        .createIndexes(true);
                 WalletRepository wallets =
                         new CassandraRepositoryFactory(template).getRepository(WalletRepository.class);
 
@@ -70,6 +84,14 @@ class SpringDataIT {
                 Slice<Wallet> firstPage = wallets.findAll(PageRequest.of(0, 2));
                 assertThat(firstPage).hasSize(2);
                 assertThat(wallets.findAll(firstPage.nextPageable())).hasSize(1);
+
+                assertThat(wallets.findByCoins(7)).extracting(Wallet::player).containsExactly("ann");
+                assertThat(wallets.countByCoins(1)).isEqualTo(2);
+                assertThat(wallets.existsByCoins(10)).isFalse();
+                Slice<Wallet> firstMatch = wallets.findByCoins(1, PageRequest.of(0, 1));
+                assertThat(firstMatch.and(wallets.findByCoins(1, firstMatch.nextPageable())))
+                        .extracting(Wallet::player)
+                        .containsExactlyInAnyOrder("bob", "cy");
 
                 wallets.deleteAll();
                 assertThat(wallets.existsById("ann")).isFalse();

@@ -3,7 +3,6 @@ package io.rondo.cql.ddl;
 import io.rondo.cql.CqlException;
 import io.rondo.cql.Features;
 import io.rondo.cql.schema.Constraint;
-import io.rondo.cql.schema.Index;
 import io.rondo.cql.schema.Keyspace;
 import io.rondo.cql.schema.Schema;
 import io.rondo.cql.schema.SchemaScope;
@@ -111,10 +110,7 @@ public final class SchemaEditor {
 
     /** Returns a schema in which the table has a new ID, and therefore no rows. */
     public Schema truncateTable(QualifiedName name) {
-        return editTable(
-                name,
-                false,
-                (keyspace, table) -> keyspace.withTable(table.withIdsFrom(selectTableId(), Index.State.READY)));
+        return editTable(name, false, (keyspace, table) -> keyspace.withTable(table.withIdsFrom(selectTableId())));
     }
 
     /** What the client should know about the statements applied so far. */

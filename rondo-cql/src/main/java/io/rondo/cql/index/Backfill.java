@@ -19,13 +19,8 @@ public final class Backfill {
 
     private Backfill() {}
 
-    /**
-     * The result has the rows that a unique index cannot take. It is complete only once no command is in flight.
-     *
-     * @param schemaVersion the one from which {@code layout} was derived
-     */
-    public static CompletableFuture<List<Duplicate>> storeEntries(
-            Database database, IndexLayout layout, List<Entry> entries, long schemaVersion) {
+    /** The result has the entries that need a {@link RepairCommand}. It is complete only once no command is in flight. */
+    public static CompletableFuture<List<EntryReference>> storeEntries(Database database, List<Entry> entries) {
         // Adjacent keys share their ranges, and so their replicas.
         List<BackfillCommand> commands = entries.stream()
                 .sorted(Comparator.comparing(Entry::key, Keys.ORDER))
@@ -44,8 +39,6 @@ public final class Backfill {
                 return result.thenAccept(encoded -> conflicts.addAll(command.decodeConflicts(encoded)));
             });
         }
-        return CompletableFuture.allOf(sequences)
-                .thenCompose(_ ->
-                        RepairCommand.repairEntries(database::submit, layout, List.copyOf(conflicts), schemaVersion));
+        return CompletableFuture.allOf(sequences).thenApply(_ -> List.copyOf(conflicts));
     }
 }

@@ -2,13 +2,16 @@ package io.rondo.cql.request;
 
 import static java.util.Objects.requireNonNull;
 
+import io.rondo.cql.StaleSchemaException;
 import io.rondo.cql.StoredValue;
 import io.rondo.cql.ddl.IndexEditor;
 import io.rondo.cql.index.Backfill;
 import io.rondo.cql.index.BuildProgress;
 import io.rondo.cql.index.Duplicate;
 import io.rondo.cql.index.Entry;
+import io.rondo.cql.index.EntryReference;
 import io.rondo.cql.index.IndexLayout;
+import io.rondo.cql.index.RepairCommand;
 import io.rondo.cql.row.RowView;
 import io.rondo.cql.row.TableLayout;
 import io.rondo.cql.schema.Index;
@@ -134,8 +137,7 @@ final class IndexBuilder {
 
         private void scanPage(BuildProgress start) {
             progress = start;
-            StoredValue.Snapshot<Schema> schema = environment.schema().getSnapshot();
-            Table table = findPendingTable(schema.value());
+            Table table = findPendingTable(environment.getSchema());
             if (table == null) {
                 finishJob();
                 return;
@@ -154,10 +156,26 @@ final class IndexBuilder {
                             PAGE_SIZE,
                             start.pagingState()),
                     page -> continueAfter(
-                            Backfill.storeEntries(environment.database(), layout, entries, schema.version()), found -> {
-                                found.forEach(duplicate -> addDuplicate(table, duplicate));
-                                finishPage(new BuildProgress(page.pagingState(), start.rowCount() + entries.size()));
-                            }));
+                            Backfill.storeEntries(environment.database(), entries),
+                            conflicts -> repairEntries(
+                                    conflicts,
+                                    new BuildProgress(page.pagingState(), start.rowCount() + entries.size()))));
+        }
+
+        /** Its commands read rows, and so need the current definition of the table. */
+        private void repairEntries(List<EntryReference> conflicts, BuildProgress next) {
+            StoredValue.Snapshot<Schema> schema = environment.schema().getSnapshot();
+            Table table = findPendingTable(schema.value());
+            if (table == null) {
+                finishJob();
+                return;
+            }
+            var repair = RepairCommand.repairEntries(
+                    environment.database()::submit, IndexLayout.of(table, index), conflicts, schema.version());
+            continueAfter(repair, found -> {
+                found.forEach(duplicate -> addDuplicate(table, duplicate));
+                finishPage(next);
+            });
         }
 
         private void finishPage(BuildProgress next) {
@@ -220,7 +238,13 @@ final class IndexBuilder {
         /** A step can complete on an event loop, so {@code action} runs on the executor. */
         private <T> void continueAfter(CompletableFuture<T> step, Consumer<T> action) {
             var _ = step.thenAcceptAsync(action, environment.executor()).whenComplete((_, error) -> {
-                if (error != null) {
+                if (error != null && error.getCause() instanceof StaleSchemaException) {
+                    continueAfter(
+                            environment
+                                    .schema()
+                                    .refreshIfBelow(environment.cluster().getSchemaFence()),
+                            _ -> scanPage(progress));
+                } else if (error != null) {
                     LOGGER.warn(
                             "The build of index {} of table {} will continue after: {}",
                             index.name(),

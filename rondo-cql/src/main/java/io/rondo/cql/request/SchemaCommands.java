@@ -45,11 +45,13 @@ final class SchemaCommands {
     private final Environment environment;
     private final ConstraintValidator validator;
     private final IndexBuilder indexBuilder;
+    private final IndexSweeper indexSweeper;
 
     SchemaCommands(Environment environment) {
         this.environment = environment;
         BackgroundScans scans = new BackgroundScans(environment);
         validator = new ConstraintValidator(environment, scans, this::awaitCoverage);
+        indexSweeper = new IndexSweeper(environment, scans);
         indexBuilder = new IndexBuilder(environment, scans, this::awaitCoverage);
     }
 
@@ -60,10 +62,11 @@ final class SchemaCommands {
                 testAddedColumns(request, statement, keyspace), _ -> commitChange(request, statement, keyspace));
     }
 
-    /** Retries interrupted validations of constraints and builds of indexes. Call it periodically. */
+    /** Retries interrupted validations of constraints and builds of indexes, and sweeps stale entries. Call it every second. */
     void resumeValidations() {
         validator.resumeValidations();
         indexBuilder.resumeBuilds();
+        indexSweeper.sweepPage();
     }
 
     /** A failed validation removes only constraints, so a NOT NULL column is refused before it is added to a table that has rows. */

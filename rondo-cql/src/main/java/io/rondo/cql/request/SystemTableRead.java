@@ -24,6 +24,9 @@ record SystemTableRead(Request request, Plan plan, Table table) {
 
     Transition startRead() {
         Environment environment = request.getEnvironment();
+        if (table.name().equals(IndexBuildRows.TABLE_NAME)) {
+            return new Transition.Await<>(IndexBuildRows.fetchRows(environment), rows -> readRows(rows::stream));
+        }
         return switch (table.keyspace()) {
             case SystemSchema.VIEWS_KEYSPACE ->
                 readRows(() -> ActivityRows.streamRows(

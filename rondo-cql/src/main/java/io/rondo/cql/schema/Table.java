@@ -119,15 +119,24 @@ public record Table(
     }
 
     /** This table without rows: it has the ID {@code firstId}, and its indexes have the following ones. */
-    public Table withIdsFrom(int firstId, Index.State indexState) {
+    public Table withIdsFrom(int firstId) {
+        return withId(firstId).withEmptyIndexes(firstId + 1, Index.State.READY);
+    }
+
+    /** Gives the indexes new IDs from {@code firstId}, and therefore no entries. */
+    public Table withEmptyIndexes(int firstId, Index.State indexState) {
         List<Index> emptyIndexes = new ArrayList<>();
         for (Index index : indexes) {
-            int indexId = firstId + 1 + emptyIndexes.size();
+            int indexId = firstId + emptyIndexes.size();
             emptyIndexes.add(
                     new Index(index.name(), indexId, index.columnId(), index.isUnique(), indexState, Index.NO_BUILDER));
         }
+        return withIndexes(emptyIndexes);
+    }
+
+    private Table withId(int newId) {
         return new Table(
-                keyspace, name, firstId, columns, nextColumnId, defaultTtlSeconds, comment, constraints, emptyIndexes);
+                keyspace, name, newId, columns, nextColumnId, defaultTtlSeconds, comment, constraints, indexes);
     }
 
     /** The table IDs under which the rows and the index entries of this table are stored. */

@@ -12,6 +12,7 @@ import io.rondo.cql.syntax.StatementParser;
 import io.rondo.cql.term.Bindings;
 import io.rondo.cql.term.StatementScope;
 import io.rondo.cql.type.Json;
+import io.rondo.cql.where.TokenRange;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -22,8 +23,14 @@ public final class TableScan {
     private static final int MAX_KEY_VALUE_LENGTH = 200;
 
     private final Query query;
+    private final TokenRange tokens;
 
     public TableScan(Table table) {
+        this(table, TokenRange.ALL);
+    }
+
+    TableScan(Table table, TokenRange tokens) {
+        this.tokens = tokens;
         QualifiedName name = new QualifiedName(table.keyspace(), table.name());
         DataStatement.Select select = (DataStatement.Select) StatementParser.parse("SELECT (boolean) true FROM %s.%s"
                         .formatted(Identifiers.quoteName(table.keyspace()), Identifiers.quoteName(table.name())))
@@ -68,7 +75,7 @@ public final class TableScan {
                 Integer.MAX_VALUE,
                 execution.getCaller().getPageSize(),
                 position);
-        ScanSource source = new ScanSource(query, query.where().bindTokenRange(bindings), execution, position);
+        ScanSource source = new ScanSource(query, tokens, execution, position);
         new ScanReader(execution, source, ResultBuilder.take(bound)).start(false);
     }
 }

@@ -95,6 +95,10 @@ CREATE TABLE system_views.clients (
     total_micros bigint, username text,
     PRIMARY KEY (address, port));
 
+CREATE TABLE system_views.index_builds (
+    keyspace_name text, index_name text, indexed_rows bigint, percent int, table_name text,
+    PRIMARY KEY (keyspace_name, index_name));
+
 CREATE TABLE system_views.queries (
     thread_id text PRIMARY KEY, client text, queued_micros bigint, running_micros bigint, table_names text, task text,
     username text);

@@ -6,9 +6,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.rondo.cql.CqlException;
 import io.rondo.cql.command.WriteCommand;
 import io.rondo.cql.schema.Table;
+import io.rondo.cql.select.EntrySweep;
+import io.rondo.cql.system.MemoryExecution;
 import io.rondo.cql.testing.CheckedDatabase;
 import io.rondo.cql.testing.TestSession;
 import io.rondo.cql.type.Values;
+import io.rondo.cql.where.TokenRange;
+import io.rondo.protocol.api.Command;
 import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.ring.FeatureLevel;
 import java.lang.reflect.Method;
@@ -197,6 +201,25 @@ class IndexTest {
         session.run("UPDATE players SET name = 'p2' WHERE id = 0");
 
         assertThat(countEntries()).isEqualTo(1 + 698);
+    }
+
+    @Test
+    void sweepDeletesOnlyTheStaleEntries() {
+        insertPlayers(40, 5);
+        IntStream.range(0, 30).forEach(id -> deleteRowOnly("DELETE FROM players WHERE id = " + id));
+        assertThat(countEntries()).isEqualTo(80);
+
+        for (IndexLayout layout : IndexLayout.listOf(session.getSchema().findTable("ks", "players"))) {
+            database.execute(InsertHold.createPlacement(layout.getPartition(Values.ofInt(5))));
+            EntrySweep sweep = new EntrySweep(layout, TokenRange.ALL);
+            sweep.scanPage(new MemoryExecution(
+                    database, CheckedDatabase.RANGES, database, new byte[0][], null, _ -> {}, _ -> {}));
+            sweep.repairPage(database, database, Command.ANY_SCHEMA_VERSION).join();
+        }
+
+        database.advanceSeconds(3);
+        assertThat(countEntries()).isEqualTo(20);
+        assertThat(session.run("SELECT id FROM players WHERE guild = 5")).hasSize(10);
     }
 
     @Test

@@ -91,7 +91,8 @@ public final class ArchiveRestoreService {
 
     /** Refuses until every majority stores the fence. */
     public AdminResult finishTable(FinishTableRequest request) throws IOException {
-        long version = updateSchema(live -> RestoredTables.finishTable(live, request.tableId()))
+        long version = updateSchema(
+                        live -> RestoredTables.finishTable(live, request.tableId(), cluster.countMetadataLosses()))
                 .fenceVersion();
         return BlockingCalls.awaitResult(cluster.checkSchemaCoverage(version))
                 ? AdminResult.accept("finished the table")

@@ -2,7 +2,9 @@ package io.rondo.server.restore;
 
 import static java.util.Objects.requireNonNull;
 
+import io.rondo.cql.ddl.IndexEditor;
 import io.rondo.cql.schema.Constraint;
+import io.rondo.cql.schema.Index;
 import io.rondo.cql.schema.Keyspace;
 import io.rondo.cql.schema.Schema;
 import io.rondo.cql.schema.SchemaCodec;
@@ -10,6 +12,7 @@ import io.rondo.cql.schema.Table;
 import io.rondo.cql.system.SystemSchema;
 import io.rondo.cql.type.DataType;
 import io.rondo.cql.type.UserType;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,7 +32,7 @@ public final class RestoredTables {
     }
 
     /**
-     * Adds the table with its validated constraints, and its keyspace and types where they are missing. It changes nothing if the same request has added it.
+     * Adds the table with its validated constraints and its built indexes, and its keyspace and types where they are missing. It changes nothing if the same request has added it.
      *
      * @throws IllegalArgumentException if {@code live} cannot take the table
      */
@@ -61,18 +64,39 @@ public final class RestoredTables {
                 List.of()));
         Map<String, UserType> types = new HashMap<>(keyspace.types());
         table.columns().forEach(column -> addUserTypes(column.type(), types));
-        return live.withKeyspace(new Keyspace(keyspace.name(), types, keyspace.tables()).withTable(table));
+        Keyspace extended = new Keyspace(keyspace.name(), types, keyspace.tables());
+        return live.withKeyspace(extended.withTable(copyIndexes(source, table, extended)));
     }
 
-    static Schema finishTable(Schema live, int tableId) {
+    /** An index keeps its name unless {@code keyspace} has one of that name. */
+    private static Table copyIndexes(Table source, Table table, Keyspace keyspace) {
+        List<Index> indexes = new ArrayList<>();
+        for (Index index : source.indexes().stream().filter(Index::isReady).toList()) {
+            Keyspace current = keyspace.withTable(table.withIndexes(indexes));
+            String name = current.findIndexedTable(index.name()) == null
+                    ? index.name()
+                    : IndexEditor.generateName(current, table, table.getColumn(index));
+            indexes.add(
+                    new Index(name, index.id(), index.columnId(), index.isUnique(), index.state(), Index.NO_BUILDER));
+        }
+        return table.withIndexes(indexes).withEmptyIndexes(table.id() + 1, Index.State.RESTORING);
+    }
+
+    /** The restored rows have no entries, so every index is built, also one that was created meanwhile. */
+    static Schema finishTable(Schema live, int tableId, int metadataLossCount) {
         Table table = live.getTables()
                 .filter(each -> each.id() == tableId)
                 .findFirst()
                 .orElseThrow(
                         () -> new IllegalArgumentException("the table was dropped or truncated during its restore"));
+        if (!isIncomplete(table)) {
+            return live;
+        }
+        int firstIndexId = live.withTableIdGeneration(metadataLossCount).nextTableId();
         String comment = table.comment().replace(INCOMPLETE_PREFIX, COMPLETE_PREFIX);
         return live.withKeyspace(requireNonNull(live.keyspaces().get(table.keyspace()))
-                .withTable(table.withOptions(table.defaultTtlSeconds(), comment)));
+                .withTable(table.withOptions(table.defaultTtlSeconds(), comment)
+                        .withEmptyIndexes(firstIndexId, Index.State.BUILDING)));
     }
 
     /** The stored form of a type has no keyspace, so decoding assigns it that of {@code table}. */
