@@ -33,7 +33,8 @@ final class ErrorClassifier {
             case QueryValidationException _
             when error.toString().toLowerCase(Locale.ROOT).contains("aborted") -> Result.ABORTED;
             case QueryValidationException _
-            when error.toString().contains("violates the unique index names_") -> Result.NOT_APPLIED;
+            when error.toString().contains("violates the unique index names_")
+                    || error.toString().contains("coins >= 0") -> Result.NOT_APPLIED;
             case QueryValidationException _, ServerError _, ProtocolError _ -> Result.REJECTED;
             default -> Result.UNKNOWN;
         };

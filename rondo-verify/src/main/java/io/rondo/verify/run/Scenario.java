@@ -129,6 +129,7 @@ public record Scenario(
             new Scenario("snapshot", 3, GENERAL, List.of(LONG_ABSENCE), false, SHORT_JOURNAL),
             createFixed("mixed", 3, WITH_EXPIRY, List.of(PROCESS, NETWORK, CLOCKS)),
             createFixed("trade", 5, TRADES, List.of(PROCESS, NETWORK, CLOCKS)),
+            createFixed("ledger", 5, List.of(WorkloadType.LEDGER), List.of(PROCESS, NETWORK, CLOCKS)),
             createFixed("drop", 4, DROPS, List.of(concat(PROCESS, NETWORK))),
             createFixed("index", 3, INDEXES, List.of(PROCESS, NETWORK, CLOCKS)),
             new Scenario("index-ring", 4, INDEXES, List.of(RING, PROCESS, NETWORK), true, List.of()),

@@ -16,6 +16,7 @@ public enum WorkloadType {
     /** As {@link #TRANSACTION}, and accepts the results of release 0.6.0, which have no column {@code [applied]}. */
     TRANSACTION_IN_UPGRADE,
     TRADE,
+    LEDGER,
     DROP,
     INDEX,
     UNIQUE;
@@ -30,6 +31,7 @@ public enum WorkloadType {
             case LONG_EXPIRY -> new ExpiryWorkload(keyspace, Duration.ofDays(1));
             case TRANSACTION, TRANSACTION_IN_UPGRADE -> new TransactionWorkload(keyspace, this == TRANSACTION);
             case TRADE -> new TradeWorkload(keyspace);
+            case LEDGER -> new LedgerWorkload(keyspace);
             case DROP -> new DropWorkload(keyspace);
             case INDEX -> new IndexWorkload(keyspace);
             case UNIQUE -> new UniqueWorkload(keyspace);
