@@ -8,6 +8,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.RowFilter;
+import io.rondo.storage.budget.BackgroundBudget;
 import io.rondo.storage.table.FilteredValue;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
@@ -52,6 +53,7 @@ final class CompactionFilters implements AutoCloseable {
     private static final int DETACH_FUNCTION_INDEX = 5;
 
     private final Arena arena = Arena.ofShared();
+    private final BackgroundBudget budget;
     private final Consumer<Throwable> failureListener;
     private final MemorySegment javaVm;
     private final MemorySegment filterFunction;
@@ -64,7 +66,8 @@ final class CompactionFilters implements AutoCloseable {
     private volatile boolean isEnabled;
 
     /** @param failureListener gets what the filter throws; the row is then kept */
-    CompactionFilters(Consumer<Throwable> failureListener) {
+    CompactionFilters(BackgroundBudget budget, Consumer<Throwable> failureListener) {
+        this.budget = budget;
         this.failureListener = failureListener;
         javaVm = findJavaVm(arena);
         Linker linker = Linker.nativeLinker();
@@ -169,6 +172,8 @@ final class CompactionFilters implements AutoCloseable {
             long newValueAddress,
             long newLengthAddress,
             long isChangedAddress) {
+        // Only this callback sees the progress of a compaction that writes little.
+        budget.pauseThreadIfDue();
         if (!isEnabled) {
             return KEEP;
         }

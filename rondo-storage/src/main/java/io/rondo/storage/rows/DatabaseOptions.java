@@ -1,6 +1,7 @@
 package io.rondo.storage.rows;
 
 import io.rondo.protocol.row.Keys;
+import io.rondo.storage.budget.BackgroundBudget;
 import java.util.List;
 import java.util.Properties;
 import java.util.function.Consumer;
@@ -68,10 +69,11 @@ final class DatabaseOptions implements AutoCloseable {
     /** The listeners run on RocksDB's threads, and must not block. */
     DatabaseOptions(
             RowStoreOptions storeOptions,
+            BackgroundBudget budget,
             Consumer<Status> errorListener,
             Runnable compactionListener,
             Consumer<Throwable> filterFailureListener) {
-        filters = new CompactionFilters(filterFailureListener);
+        filters = new CompactionFilters(budget, filterFailureListener);
         long flushBytes = (long) storeOptions.writeBufferBytes() * storeOptions.loopCount();
         pacer = new CompactionPacer(storeOptions.loopCount(), flushBytes, System.nanoTime());
         listener = new DatabaseListener(pacer, errorListener, compactionListener);

@@ -85,6 +85,7 @@ final class GuardedDatabase implements AutoCloseable {
         tables = new TableCatalog(host::executeImport);
         options = new DatabaseOptions(
                 storeOptions,
+                host.getBackgroundBudget(),
                 this::onBackgroundError,
                 this::refreshTablesLater,
                 cause -> host.onFailure(new IOException("the compaction filter failed", cause)));
