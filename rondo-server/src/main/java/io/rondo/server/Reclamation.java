@@ -54,7 +54,7 @@ final class Reclamation {
 
     /** Never blocks. Call from one thread. */
     void runStep() {
-        expiry.runStep(storage.getUsage().pressure());
+        expiry.runStep(storage.getDiskPressure());
         rewriter.runStep();
         Schema schema = coveredSchemas.get();
         if (schema.fenceVersion() != indexedFenceVersion) {

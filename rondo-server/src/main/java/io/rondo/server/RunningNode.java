@@ -428,7 +428,12 @@ final class RunningNode implements MembershipListener, AdministeredNode {
                 requireNonNull(driverView),
                 membership.getClock());
         ArchiveService service = new ArchiveService(
-                nodeId, group, membership, directory.getPath(), settings.snapshotBytesPerSecond(), storage::getUsage);
+                nodeId,
+                group,
+                membership,
+                directory.getPath(),
+                settings.snapshotBytesPerSecond(),
+                storage::getDiskPressure);
         archive = service;
         service.onStateChange();
         var _ = termination.exceptionally(_ -> {

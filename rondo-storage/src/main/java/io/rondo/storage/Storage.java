@@ -3,9 +3,8 @@ package io.rondo.storage;
 import io.rondo.protocol.api.DiskPressure;
 import io.rondo.protocol.host.Journal;
 import io.rondo.protocol.host.RowStore;
-import io.rondo.protocol.host.StorageUsage;
-import io.rondo.storage.budget.BackgroundBudget;
 import io.rondo.protocol.row.RowFilter;
+import io.rondo.storage.budget.BackgroundBudget;
 import io.rondo.storage.journal.DirectWriter;
 import io.rondo.storage.journal.DiskDirectory;
 import io.rondo.storage.journal.JournalHost;
@@ -238,8 +237,8 @@ public final class Storage implements Closeable {
     }
 
     /** Never blocks. Any thread may call. */
-    public StorageUsage getUsage() {
-        return rows.getUsage();
+    public DiskPressure getDiskPressure() {
+        return rows.getDiskSpaceMonitor().getPressure();
     }
 
     /** Any thread may call. After {@link #close}, every metric is 0. */
@@ -254,7 +253,7 @@ public final class Storage implements Closeable {
                 case JOURNAL_PENDING_SYNC_MICROS -> TimeUnit.NANOSECONDS.toMicros(committer.getPendingCommitNanos());
                 case JOURNAL_WRITTEN_BYTES -> journal.getDurableBytes() - getRecoveredOffset();
                 case JOURNAL_DISK_BYTES -> journal.getDiskBytes();
-                case DISK_PRESSURE -> getUsage().pressure().ordinal();
+                case DISK_PRESSURE -> getDiskPressure().ordinal();
                 case ROW_CACHE_READS -> sumLoops(loop -> loop.getReadCount(ReadSource.ROW_CACHE));
                 case ROW_MEMORY_READS -> sumLoops(loop -> loop.getReadCount(ReadSource.MEMORY));
                 case ROW_FILE_READS -> sumLoops(loop -> loop.getReadCount(ReadSource.FILES));
@@ -309,7 +308,7 @@ public final class Storage implements Closeable {
         }
         backgroundBudget.sampleLoad();
         backgroundBudget.setUrgency(rows.getCompactionUrgency());
-        if (getUsage().pressure() != DiskPressure.NONE) {
+        if (getDiskPressure() != DiskPressure.NONE) {
             compactor.requestWork();
         }
         worker.waitForRequest(SPACE_CHECK_INTERVAL);
@@ -327,7 +326,7 @@ public final class Storage implements Closeable {
 
     private void compactGarbage(Worker worker) {
         try {
-            if (!rows.getGarbageCompaction().runStep(getUsage().pressure())) {
+            if (!rows.getGarbageCompaction().runStep(getDiskPressure())) {
                 worker.waitForRequest(GARBAGE_SAMPLE_INTERVAL);
             }
         } catch (IOException e) {

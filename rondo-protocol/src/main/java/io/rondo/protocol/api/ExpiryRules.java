@@ -26,7 +26,10 @@ public interface ExpiryRules {
         }
     };
 
-    /** @param version two nodes' filters for one timestamp are equal if their versions are */
+    /** The filter of one chunk of the scrub.
+     *
+     * @param version two nodes' filters for one timestamp are equal if their versions are
+     */
     record ScrubFilter(RowFilter filter, long version) {}
 
     /** Removes what has expired at {@code timestampMicros}. It is a function of its arguments, and equal on all nodes. */

@@ -432,11 +432,15 @@ public final class RowSource {
                 callback.accept(storedPages);
                 return;
             }
-            FilteredRead.Source source = (chunk, maxChunkBytes, onRead) ->
-                    scheduler.defer(() -> state.readRows(range, chunk, maxChunkBytes, onRead));
+            FilteredRead.Source source =
+                    (chunk, maxChunkBytes, onRead) -> readLater(range, chunk, maxChunkBytes, onRead);
             new FilteredRead(source, filter, spans, storedPages, maxBytes, garbageRemoval::requestRemoval, callback)
                     .completePages();
         });
+    }
+
+    private void readLater(RangeState range, List<Span> spans, long maxBytes, Consumer<@Nullable List<Page>> callback) {
+        scheduler.defer(() -> state.readRows(range, spans, maxBytes, callback));
     }
 
     /** A replica that has yet to apply {@code id} lacks no row that expires after its proposal, so all have the same input. */

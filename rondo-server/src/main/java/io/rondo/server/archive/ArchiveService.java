@@ -10,7 +10,6 @@ import io.rondo.membership.change.ArchiveRules;
 import io.rondo.membership.state.AdminResult;
 import io.rondo.membership.state.ClusterState;
 import io.rondo.protocol.api.DiskPressure;
-import io.rondo.protocol.host.StorageUsage;
 import io.rondo.protocol.ring.ArchiveConfig;
 import io.rondo.server.routing.EngineGroup;
 import java.io.IOException;
@@ -38,7 +37,7 @@ public final class ArchiveService {
     private final Membership membership;
     private final Path dataDirectory;
     private final long baseBytesPerSecond;
-    private final Supplier<StorageUsage> storageUsage;
+    private final Supplier<DiskPressure> diskPressure;
     private final ScheduledExecutorService executor = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("archive").daemon().factory());
 
@@ -52,13 +51,13 @@ public final class ArchiveService {
             Membership membership,
             Path dataDirectory,
             long baseBytesPerSecond,
-            Supplier<StorageUsage> storageUsage) {
+            Supplier<DiskPressure> diskPressure) {
         this.nodeId = nodeId;
         this.engines = engines;
         this.membership = membership;
         this.dataDirectory = dataDirectory;
         this.baseBytesPerSecond = baseBytesPerSecond;
-        this.storageUsage = storageUsage;
+        this.diskPressure = diskPressure;
     }
 
     public void onStateChange() {
@@ -169,7 +168,7 @@ public final class ArchiveService {
                 Archiver started = new Archiver(
                         new ArchiveContext(
                                 openArchive(target.options()), target, nodeId, engines, membership, directory),
-                        () -> storageUsage.get().pressure() != DiskPressure.NONE);
+                        () -> diskPressure.get() != DiskPressure.NONE);
                 started.start(baseBytesPerSecond);
                 archiver = started;
                 LOGGER.info("Archiving to {}", target.options().location());

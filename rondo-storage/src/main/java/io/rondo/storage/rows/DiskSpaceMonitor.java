@@ -26,7 +26,6 @@ public final class DiskSpaceMonitor {
     private final FileStore fileStore;
     private final long flushBytes;
     private volatile DiskPressure pressure = DiskPressure.NONE;
-    private volatile long tableBytes;
     private volatile boolean needsCompaction;
     private volatile boolean isMarginExhausted;
     private volatile long maxFlushBytes = Long.MAX_VALUE;
@@ -48,17 +47,12 @@ public final class DiskSpaceMonitor {
     }
 
     /** Never blocks. */
-    DiskPressure getPressure() {
+    public DiskPressure getPressure() {
         return pressure;
     }
 
     boolean isMarginExhausted() {
         return isMarginExhausted;
-    }
-
-    /** As of the last measurement. Never blocks. */
-    long getTableBytes() {
-        return tableBytes;
     }
 
     /** False only if other files have taken the space that was reserved for the buffers. */
@@ -67,7 +61,7 @@ public final class DiskSpaceMonitor {
     }
 
     synchronized void measureSpace(long bufferedBytes) throws IOException {
-        tableBytes = database.getTableBytes();
+        long tableBytes = database.getTableBytes();
         DiskBudget budget = new DiskBudget(
                 fileStore.getTotalSpace(), fileStore.getUsableSpace(), tableBytes, bufferedBytes, flushBytes);
         long temporaryBytes = budget.hasAmpleSpace() ? 0 : compaction.measureTemporaryBytes();

@@ -1,7 +1,6 @@
 package io.rondo.storage.rows;
 
 import io.rondo.protocol.api.DiskPressure;
-import io.rondo.protocol.host.StorageUsage;
 import io.rondo.storage.journal.FlushTracker;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -60,12 +59,6 @@ public final class SharedRowStore implements FlushTracker, AutoCloseable {
     /** Updates the disk pressure. It may block on the disk. */
     public void measureSpace() throws IOException {
         diskSpace.measureSpace(sumBuffers(buffers -> buffers.getActiveBytes() + buffers.getFrozenBytes()));
-    }
-
-    /** Never blocks. */
-    public StorageUsage getUsage() {
-        return new StorageUsage(
-                diskSpace.getTableBytes(), sumBuffers(WriteBuffers::getPutCount), diskSpace.getPressure());
     }
 
     private long sumBuffers(ToLongFunction<WriteBuffers> getValue) {

@@ -18,7 +18,6 @@ final class WriteBuffers implements AutoCloseable {
     private final long fullBytes;
     private final AtomicLong lastSequence;
     private final AtomicLong activeBytes = new AtomicLong();
-    private final AtomicLong putCount = new AtomicLong();
 
     private WriteBuffer active;
     private WriteBuffer other;
@@ -56,9 +55,7 @@ final class WriteBuffers implements AutoCloseable {
         for (int index = 0; index < writes.size(); index++) {
             Write write = writes.get(index);
             active.apply(write);
-            if (write instanceof Write.Put) {
-                putCount.setRelease(putCount.getPlain() + 1);
-            } else if (write instanceof Write.DeleteInterval interval
+            if (write instanceof Write.DeleteInterval interval
                     && Keys.getToken(interval.key()) != Keys.getToken(interval.end())) {
                 hasDroppedTokens = true;
             }
@@ -174,11 +171,6 @@ final class WriteBuffers implements AutoCloseable {
     /** The size of the frozen buffer, or 0 if there is none. Any thread may call. */
     long getFrozenBytes() {
         return frozenBytes;
-    }
-
-    /** The number of rows that were ever put. Any thread may call. */
-    long getPutCount() {
-        return putCount.get();
     }
 
     /** The size of the active buffer, where 1 means full. Any thread may call. */
