@@ -14,6 +14,7 @@
     <module>rondo-protocol</module>
     <module>rondo-storage</module>
     <module>rondo-archive</module>
+    <module>rondo-feed</module>
     <module>rondo-cql</module>
     <module>rondo-membership</module>
     <module>rondo-server</module>
@@ -66,6 +67,11 @@
       <dependency>
         <groupId>io.rondo</groupId>
         <artifactId>rondo-storage</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.rondo</groupId>
+        <artifactId>rondo-feed</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

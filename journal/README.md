@@ -9,6 +9,7 @@ versions are measured against it.
 - [The audit](audit.md)
 - [Backup and restore](backup.md)
 - [The archive](archive.md)
+- [The change feed](change-feed.md)
 - [Comparing with Cassandra](cassandra-comparison.md)
 - [Catch-up, repair and the scrub with large ranges](catch-up.md)
 - [Copies at 15 GB a node](large-copies.md)

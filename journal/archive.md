@@ -49,8 +49,7 @@ A restore of 241 MB took 20 s with its verification. Both rates are far below th
 
 ## What remains
 
-1. **The change feed.** Each log entry ends with an empty attachment for its change records. Add a kind of `Write` that the row store ignores, emit it for tables with `cdc = true`, and have `ExtentCodec` put it there. A consumer lists each stream after its last
-   key, and advances a timestamp for each range over the joined intervals, as `RangeLog` and `PlanReader` do. `rondo-client` targets Java 17 and `rondo-archive` Java 25, so the feed needs its own artifact.
+1. **The change feed** has [its own entry](change-feed.md).
 2. **Restores at the speed of the disk.** Rows go through consensus, 64 in a transaction. Instead, each replica should merge its own ranges into a `RowFile` and ingest it, with the scrub and range moves held off, and clients admitted once the replicas' checksums agree. `RowMerger` must then emit
    rows in key order, and sort a long log on disk: today it reads a range again for each part of its log that fits the memory.
 3. **A `verify` scenario** with pauses, partitions, wiped disks and wrong clocks on real nodes. The simulator has those faults, but not the server's tasks, the formats or `recover-range`.

@@ -6,7 +6,6 @@ These patches have not passed the whole test suite, and are not part of the prod
 |---|---|---|
 | [cheaper-histories](patches/cheaper-histories.patch) | `76c90071` | Java resends stay suspected after their history entry is dropped; a cheaper write history |
 | [engine-tuning](patches/engine-tuning.patch) | `815723cc` | Background messages share a later frame; the engine's profile |
-| [change-feed](patches/change-feed.patch) | `1a85a23b` | The change feed |
 
 [Preferred coordinators](preferred-coordinators.md) and [restores by ingestion](restore-imports.md) describe three more.
 

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.rondo.archive.catalog.ArchiveContents;
 import io.rondo.archive.catalog.Catalog;
 import io.rondo.archive.catalog.CatalogLoader;
+import io.rondo.archive.catalog.LogFollower;
+import io.rondo.archive.catalog.LogView;
 import io.rondo.archive.catalog.RangePlan;
 import io.rondo.archive.catalog.RestoreHolds;
 import io.rondo.archive.catalog.Retention;
@@ -35,6 +37,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -44,6 +47,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Archives of two ranges and the metadata range. Each has one row, which a transaction in every second sets to that second. */
 class ArchiveTest {
     private static final Ranges RANGES = new Ranges(2);
+    private static final int[] ALL_RANGES = {0, 1, 2};
     private static final long SECOND = 1_000_000;
     private static final UUID CLUSTER_ID = new UUID(1, 2);
 
@@ -52,6 +56,7 @@ class ArchiveTest {
 
     private final Map<Integer, Long> lastSequences = new HashMap<>();
     private Archive archive;
+    private int firstRange;
     private int lossEpoch;
     private long calendarOffsetMicros;
 
@@ -110,6 +115,46 @@ class ArchiveTest {
         // The loss of all nodes can leave a hole in the last seconds of the log, which is no gap.
         writeSegment(2, 62, 63);
         assertThat(loadCatalog().resolvePoint(null)).isEqualTo(60 * SECOND);
+    }
+
+    @Test
+    void followerFindsNewSegmentsAndStreams() throws Exception {
+        writeSegment(1, 10, 15);
+        LogFollower follower = new LogFollower(archive, new CatalogLoader(archive));
+        assertThat(follower.listNewSegments()).isTrue();
+        assertThat(follower.listNewSegments()).isFalse();
+        writeSegment(1, 15, 16);
+        writeSegment(2, 16, 18);
+        assertThat(follower.listNewSegments()).isTrue();
+        assertThat(follower.createView(10 * SECOND).findEndMicros(ALL_RANGES)).isEqualTo(18 * SECOND);
+        assertThat(follower.createView(10 * SECOND).findGap(ALL_RANGES)).isEmpty();
+    }
+
+    /** W163: no later interval of range 0 reveals the hole. */
+    @Test
+    void missingSegmentIsAGapAlthoughItsRangeDoesNotContinue() throws Exception {
+        writeSegment(1, 10, 15);
+        String missingKey = writeSegment(1, 15, 16);
+        firstRange = 1;
+        writeSegment(2, 15, 16);
+        writeSegment(1, 16, 17);
+        archive.getStore().delete(missingKey);
+        assertThat(findLogGap(10)).contains(new LogView.Gap(0, null));
+
+        firstRange = 0;
+        writeSegment(1, 17, 18);
+        assertThat(findLogGap(10)).contains(new LogView.Gap(0, 17 * SECOND));
+        assertThat(findLogGap(17)).isEmpty();
+    }
+
+    @Test
+    void rangeThatEndsLongBeforeTheOthersIsAGap() throws Exception {
+        writeSegment(1, 10, 15);
+        firstRange = 1;
+        writeSegment(2, 15, 25);
+        assertThat(findLogGap(10)).isEmpty();
+        writeSegment(2, 25, 45);
+        assertThat(findLogGap(10)).contains(new LogView.Gap(0, null));
     }
 
     @Test
@@ -276,7 +321,7 @@ class ArchiveTest {
         long sequence = lastSequences.merge(nodeId, 0L, (last, _) -> last + 1);
         String key = new SegmentKey(SegmentKey.formatStream(nodeId, 1), sequence, sequence).toString();
         try (ObjectWriter writer = new ObjectWriter(archive, directory.resolve("object"))) {
-            for (int range = 0; range < RANGES.getCount(); range++) {
+            for (int range = firstRange; range < RANGES.getCount(); range++) {
                 byte[] rowKey = createKey(range);
                 List<LogEntry> entries = IntStream.range(fromSecond, toSecond)
                         .mapToObj(second -> new LogEntry(
@@ -305,6 +350,12 @@ class ArchiveTest {
             }
             archive.uploadFile(key, directory.resolve("object"));
         }
+    }
+
+    private Optional<LogView.Gap> findLogGap(int fromSecond) throws IOException {
+        LogFollower follower = new LogFollower(archive, new CatalogLoader(archive));
+        follower.listAllSegments();
+        return follower.createView(fromSecond * SECOND).findGap(ALL_RANGES);
     }
 
     private Catalog loadCatalog() throws IOException {

@@ -38,6 +38,7 @@ public final class RondoCommand {
             MergeCommand.class,
             VerifyCommand.class,
             SimulateCommand.class,
+            ChangesCommand.class,
             DemoCommand.class,
             ShellCommand.class,
             NodeCommand.class,

@@ -44,6 +44,7 @@ class ArchitectureTest {
             Map.entry("membership", List.of("protocol")),
             Map.entry("server", List.of("protocol", "storage", "archive", "cql", "membership")),
             Map.entry("simulator", List.of("protocol", "storage", "archive", "cql", "membership", "server")),
+            Map.entry("feed", List.of("protocol", "archive", "cql", "membership")),
             Map.entry("plugin", List.of()),
             Map.entry("client", List.of("plugin")),
             Map.entry("workload", List.of("plugin", "client")),

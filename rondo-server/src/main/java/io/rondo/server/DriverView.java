@@ -21,6 +21,7 @@ import io.rondo.protocol.host.Clock;
 import io.rondo.protocol.ring.FeatureLevel;
 import io.rondo.protocol.ring.NodeSet;
 import io.rondo.protocol.ring.Ranges;
+import io.rondo.protocol.row.Change;
 import io.rondo.server.client.AnnouncementDelay;
 import io.rondo.server.health.HealthMonitor;
 import io.rondo.server.loop.EventLoop;
@@ -218,6 +219,11 @@ final class DriverView implements ClusterView {
     @Override
     public FeatureLevel getFeatureLevel() {
         return snapshot.state().getFeatureLevel();
+    }
+
+    @Override
+    public boolean hasArchive() {
+        return snapshot.state().topology().archive() != null;
     }
 
     @Override

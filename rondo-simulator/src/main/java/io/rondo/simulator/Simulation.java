@@ -112,7 +112,7 @@ public final class Simulation {
                 ? new MembershipRing(environment)
                 : StaticRing.createRandom(parameters, random);
         this.cluster = new Cluster(environment, controlPlane, checker);
-        this.clients = new Clients(cluster, new History());
+        this.clients = new Clients(cluster, new History(mode.hasArchive()));
         this.cql = mode.hasCql() ? new CqlWorkload(cluster, mode.hasRingChanges()) : null;
         this.drivers = mode.hasDrivers()
                 ? new DriverWorkload(cluster, (MembershipRing) controlPlane, mode.hasIndexes())

@@ -27,7 +27,7 @@ public record CalendarMap(List<ClockSample> samples) {
     }
 
     /** A date that the calendar has skipped gives the time of the skip. One that it has passed twice gives the later time. */
-    long toClusterMicros(Instant time) {
+    public long toClusterMicros(Instant time) {
         long calendarMicros = Math.clamp(
                 TimeUnit.MICROSECONDS.convert(Duration.between(Instant.EPOCH, time)),
                 0,

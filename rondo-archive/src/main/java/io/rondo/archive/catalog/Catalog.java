@@ -4,7 +4,6 @@ import io.rondo.archive.format.BaseKey;
 import io.rondo.archive.format.ClockSample;
 import io.rondo.archive.store.ObjectStore;
 import io.rondo.protocol.ring.Ranges;
-import io.rondo.protocol.txn.Timestamp;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -12,6 +11,7 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** The contents of an archive at one listing. It trusts no writer: a time is restorable only if the intervals of every range join up to it. */
 public final class Catalog {
     /** A younger hole in the log may just be waiting for another node's upload, or for the takeover by another replica. */
-    private static final long GAP_AGE_MICROS = 20_000_000;
+    static final long GAP_AGE_MICROS = 20_000_000;
 
     private static final int MAX_NAMED_OBJECTS = 10;
 
@@ -67,6 +67,18 @@ public final class Catalog {
     /** The points to which the whole cluster can be restored, in ascending order. */
     public List<Window> getWindows() {
         return windows;
+    }
+
+    /** The points to which {@code range} can be restored, in ascending order. */
+    public List<Window> listWindows(int range) {
+        return rangeLogs.get(range).listWindows();
+    }
+
+    /** The first point of the oldest base copy of {@code range}, whether or not the log joins it. */
+    public OptionalLong findFirstBasePoint(int range) {
+        return rangeLogs.get(range).getBases().stream()
+                .mapToLong(Base::getFirstPointMicros)
+                .findFirst();
     }
 
     public CalendarMap getCalendar() {
@@ -144,11 +156,8 @@ public final class Catalog {
     }
 
     private void checkNoGapFollows(long pointMicros) throws IOException {
-        long logEndMicros = segments.stream()
-                .flatMap(segment -> segment.intervals().stream())
-                .mapToLong(interval -> Timestamp.toClusterMicros(interval.toMicros()))
-                .max()
-                .orElseThrow();
+        long logEndMicros =
+                segments.stream().mapToLong(Segment::endMicros).max().orElseThrow();
         if (listGaps(logEndMicros).stream().anyMatch(gap -> gap.lastMicros() >= pointMicros)) {
             throw createRefusal(
                     "a gap follows the latest restorable time, although the log continues until "

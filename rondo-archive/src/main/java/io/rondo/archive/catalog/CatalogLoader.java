@@ -8,9 +8,10 @@ import io.rondo.archive.format.ObjectIndex;
 import io.rondo.archive.format.SegmentKey;
 import io.rondo.archive.format.UnreadableObjectException;
 import io.rondo.archive.store.ObjectStore;
+import io.rondo.archive.store.ParallelRequests;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,13 +21,10 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
-import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
 /** Lists an archive. Objects never change, so it reads the index of each segment once. Thread-safe. */
 public final class CatalogLoader {
-    private static final int PARALLELISM = 16;
-
     private final Archive archive;
     private final Map<String, String> damageByKey = new ConcurrentSkipListMap<>();
     private Map<SegmentKey, Segment> segmentsByKey = Map.of();
@@ -48,13 +46,48 @@ public final class CatalogLoader {
         List<Segment> segments = loadSegments(keys, logObjects);
         List<ObjectStore.StoredObject> objects = Stream.concat(baseObjects.stream(), logObjects.values().stream())
                 .toList();
+        List<String> problems = listProblems(objects, keys);
+        List<Base> bases = assembleBases(baseObjects, problems);
+        return new Catalog(archive.getRanges(), segments, bases, objects, problems);
+    }
+
+    synchronized LogView loadLog(Map<SegmentKey, ObjectStore.StoredObject> objects, long fromMicros)
+            throws IOException {
+        List<SegmentKey> keys = SegmentKey.selectCurrent(objects.keySet());
+        List<Segment> segments = loadSegments(keys, objects);
+        return new LogView(
+                archive, segments, listProblems(objects.values(), keys), findDefectMicros(keys, segments), fromMicros);
+    }
+
+    /** A cluster time below which every missing or damaged segment ends, or 0 if none is known. */
+    private static long findDefectMicros(List<SegmentKey> keys, List<Segment> segments) {
+        Map<SegmentKey, Segment> readable =
+                segments.stream().collect(Collectors.toMap(Segment::key, Function.identity()));
+        long defectMicros = 0;
+        for (int index = 1; index < keys.size(); index++) {
+            SegmentKey key = keys.get(index);
+            Segment segment = readable.get(key);
+            Segment previous = readable.get(keys.get(index - 1));
+            if (key.stream().equals(keys.get(index - 1).stream())) {
+                if (segment != null && (previous == null || !key.isSuccessorOf(previous.key()))) {
+                    // A node samples its clock when it seals a segment, which it does after sealing the predecessors.
+                    defectMicros = Math.max(
+                            defectMicros, segment.clockSamples().getFirst().clusterMicros());
+                } else if (segment == null && previous != null) {
+                    defectMicros = Math.max(defectMicros, previous.endMicros() + Catalog.GAP_AGE_MICROS);
+                }
+            }
+        }
+        return defectMicros;
+    }
+
+    private List<String> listProblems(Collection<ObjectStore.StoredObject> objects, List<SegmentKey> keys) {
         List<String> problems = objects.stream()
                 .map(object -> damageByKey.get(object.key()))
                 .filter(Objects::nonNull)
                 .collect(Collectors.toCollection(ArrayList::new));
         addMissingSegments(keys, problems);
-        List<Base> bases = assembleBases(baseObjects, problems);
-        return new Catalog(archive.getRanges(), segments, bases, objects, problems);
+        return problems;
     }
 
     private List<Segment> loadSegments(List<SegmentKey> keys, Map<SegmentKey, ObjectStore.StoredObject> objects)
@@ -63,17 +96,10 @@ public final class CatalogLoader {
         loaded.keySet().retainAll(Set.copyOf(keys));
         List<SegmentKey> newKeys =
                 keys.stream().filter(key -> !loaded.containsKey(key)).toList();
-        try {
-            newKeys.stream()
-                    .gather(Gatherers.mapConcurrent(
-                            PARALLELISM, key -> tryLoadSegment(key, requireNonNull(objects.get(key)))))
-                    .flatMap(Optional::stream)
-                    .forEach(segment -> loaded.put(segment.key(), segment));
-        } catch (UncheckedIOException e) {
-            throw requireNonNull(e.getCause());
-        } finally {
-            segmentsByKey = loaded;
-        }
+        ParallelRequests.sendAll(newKeys, key -> tryLoadSegment(key, requireNonNull(objects.get(key)))).stream()
+                .flatMap(Optional::stream)
+                .forEach(segment -> loaded.put(segment.key(), segment));
+        segmentsByKey = loaded;
         return keys.stream()
                 .map(loaded::get)
                 .filter(Objects::nonNull)
@@ -82,16 +108,14 @@ public final class CatalogLoader {
     }
 
     /** An index that failed is read again in each listing, because an operator may have repaired the object. */
-    private Optional<Segment> tryLoadSegment(SegmentKey key, ObjectStore.StoredObject object) {
+    private Optional<Segment> tryLoadSegment(SegmentKey key, ObjectStore.StoredObject object) throws IOException {
         try {
             ObjectIndex index = ObjectIndex.read(archive, object);
             damageByKey.remove(object.key());
-            return Optional.of(new Segment(key, object, index.listIntervals(), index.clockSamples()));
+            return Optional.of(Segment.fromIndex(key, object, index));
         } catch (UnreadableObjectException e) {
             excludeObject(e);
             return Optional.empty();
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
         }
     }
 

@@ -32,7 +32,12 @@ public final class RestoreHolds {
     public boolean addHold(UUID restoreId, long pointMicros, Catalog catalog) throws IOException {
         long expiryMicros = Math.max(pointMicros, getLatestMicros(catalog)) + LIFETIME_MICROS;
         archive.getStore().put(formatHoldPrefix(restoreId, pointMicros) + expiryMicros, new byte[0]);
-        return listCutoffs().stream().allMatch(cutoffMicros -> cutoffMicros <= pointMicros);
+        return readCutoffMicros() <= pointMicros;
+    }
+
+    /** Retention has deleted nothing that a point from this cluster time on needs. It is 0 before the first deletion. */
+    public long readCutoffMicros() throws IOException {
+        return listCutoffs().stream().max(Long::compare).orElse(0L);
     }
 
     /** Removes the holds of all runs of one restore. */

@@ -19,6 +19,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Stream;
 
 /** One file for each object, readable only by its owner. Several machines may share the directory. */
 final class DirectoryStore implements ObjectStore {
@@ -93,6 +94,17 @@ final class DirectoryStore implements ObjectStore {
                 });
         objects.sort(Comparator.comparing(StoredObject::key));
         return objects;
+    }
+
+    @Override
+    public List<String> listPrefixes(String prefix) throws IOException {
+        try (Stream<Path> files = Files.list(resolveKey(prefix))) {
+            return files.filter(Files::isDirectory)
+                    .map(file -> prefix + file.getFileName() + "/")
+                    .toList();
+        } catch (NoSuchFileException e) {
+            return List.of();
+        }
     }
 
     @Override

@@ -35,6 +35,9 @@ public interface ObjectStore extends AutoCloseable {
         return list(prefix, "");
     }
 
+    /** The prefixes of the keys under {@code prefix}, which ends with a slash, up to and including their next slash. One may have no object. */
+    List<String> listPrefixes(String prefix) throws IOException;
+
     /** Does nothing if no object has {@code key}. */
     void delete(String key) throws IOException;
 

@@ -73,6 +73,20 @@ final class S3Store implements ObjectStore {
     }
 
     @Override
+    public List<String> listPrefixes(String prefix) throws IOException {
+        return sendRequest(
+                prefix,
+                () -> client
+                        .listObjectsV2Paginator(request -> request.bucket(bucket)
+                                .prefix(keyPrefix + prefix)
+                                .delimiter("/"))
+                        .commonPrefixes()
+                        .stream()
+                        .map(common -> common.prefix().substring(keyPrefix.length()))
+                        .toList());
+    }
+
+    @Override
     public void delete(String key) throws IOException {
         sendRequest(
                 key, () -> client.deleteObject(request -> request.bucket(bucket).key(keyPrefix + key)));

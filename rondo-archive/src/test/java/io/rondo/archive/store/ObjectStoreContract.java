@@ -83,6 +83,8 @@ abstract class ObjectStoreContract {
         assertThat(store.list("log/2/", "log/2/a")).containsExactly(new StoredObject("log/2/b", 3));
         assertThat(store.list("log/", "log/10/a")).hasSize(2);
         assertThat(store.list("absent/")).isEmpty();
+        assertThat(store.listPrefixes("log/")).containsExactlyInAnyOrder("log/10/", "log/2/");
+        assertThat(store.listPrefixes("absent/")).isEmpty();
     }
 
     @Test

@@ -14,9 +14,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param constraints hold for every row that the program writes
  * @param firstRows are shown if a condition fails
+ * @param feedTables null unless the program writes a table with a change feed
  */
 public record ProgramEpilogue(
-        List<RowConstraints> constraints, @Nullable ReturnedRows returnedRows, List<FirstRow> firstRows) {
+        List<RowConstraints> constraints,
+        @Nullable ReturnedRows returnedRows,
+        List<FirstRow> firstRows,
+        @Nullable FeedTables feedTables) {
     /**
      * The first clustered row of the partition whose static row is at {@code staticRowIndex}.
      *
@@ -36,13 +40,15 @@ public record ProgramEpilogue(
                 .writeList(
                         firstRows,
                         (output, each) ->
-                                output.writeVarint(each.staticRowIndex()).writeBoolean(each.needsMarker()));
+                                output.writeVarint(each.staticRowIndex()).writeBoolean(each.needsMarker()))
+                .writeNullable(feedTables, (output, each) -> each.write(output));
     }
 
     static ProgramEpilogue read(ByteReader reader) {
         return new ProgramEpilogue(
                 reader.readList(RowConstraints::read),
                 reader.readNullable(ReturnedRows::read),
-                reader.readList(input -> new FirstRow(input.readVarint(), input.readBoolean())));
+                reader.readList(input -> new FirstRow(input.readVarint(), input.readBoolean())),
+                reader.readNullable(FeedTables::read));
     }
 }

@@ -48,6 +48,7 @@ final class ProgramEvaluator {
      */
     static byte[] run(
             WriteProgram program,
+            @Nullable RequestId requestId,
             Workspace workspace,
             long timestampMicros,
             boolean isBounded,
@@ -57,6 +58,11 @@ final class ProgramEvaluator {
         rows.setNanGreatest(isBounded);
         rows.getSteps().reset(isBounded ? StepCounter.MAX_STEPS : Long.MAX_VALUE);
         byte[] result = evaluator.evaluateOrEncodeError(program, workspace, timestampMicros);
+        FeedTables feedTables =
+                program.epilogue() == null ? null : program.epilogue().feedTables();
+        if (feedTables != null) {
+            feedTables.publishChanges(evaluator.writes, requestId, program.logic() != null, workspace);
+        }
         for (int index = 0; index < evaluator.writes.size(); index++) {
             workspace.write(evaluator.writes.get(index));
         }

@@ -51,6 +51,10 @@ public final class WriteCommand implements Command {
         }
         if (program.epilogue() != null) {
             program.epilogue().firstRows().forEach(row -> reads.add(row.getSpan(program.rows())));
+            FeedTables feedTables = program.epilogue().feedTables();
+            if (feedTables != null) {
+                feedTables.addReads(program.mutations(), reads);
+            }
         }
         Span.sortAndDeduplicate(reads);
         if (guard != null) {
@@ -193,6 +197,7 @@ public final class WriteCommand implements Command {
     }
 
     private byte[] runProgram(Workspace workspace, long timestampMicros) {
-        return ProgramEvaluator.run(program, workspace, timestampMicros, isBounded(), callback);
+        return ProgramEvaluator.run(
+                program, guard == null ? null : guard.id(), workspace, timestampMicros, isBounded(), callback);
     }
 }

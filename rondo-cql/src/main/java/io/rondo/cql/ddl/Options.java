@@ -61,17 +61,14 @@ final class Options {
     static Table applyTableOptions(Table table, Map<String, Expression> options, Collection<String> warnings) {
         int ttlSeconds = table.defaultTtlSeconds();
         String comment = table.comment();
+        boolean hasChangeFeed = table.hasChangeFeed();
         List<String> ignored = new ArrayList<>();
         for (Map.Entry<String, Expression> option : options.entrySet()) {
             String name = option.getKey();
             switch (name) {
                 case "comment" -> comment = readScalar(name, option.getValue());
                 case "default_time_to_live" -> ttlSeconds = parseTtl(readScalar(name, option.getValue()));
-                case "cdc" -> {
-                    if (readBoolean(name, option.getValue())) {
-                        throw CqlException.unsupported("change data capture (cdc)");
-                    }
-                }
+                case "cdc" -> hasChangeFeed = readBoolean(name, option.getValue());
                 case "id" -> throw CqlException.unsupported("choosing the ID of a table");
                 default -> {
                     if (!IGNORED_TABLE_OPTIONS.contains(name)) {
@@ -84,7 +81,7 @@ final class Options {
         if (!ignored.isEmpty()) {
             warnings.add("These table options have no effect: " + String.join(", ", ignored));
         }
-        return table.withOptions(ttlSeconds, comment);
+        return table.withOptions(ttlSeconds, comment).withChangeFeed(hasChangeFeed);
     }
 
     private static int parseTtl(String text) {

@@ -38,6 +38,7 @@ public final class SchemaEditor {
     private final List<String> warnings = new ArrayList<>();
     private FeatureLevel featureLevel = FeatureLevel.LATEST;
     private int metadataLossCount;
+    private boolean hasArchive;
     private Constraint.Validation validation = new Constraint.Validation(0, new UUID(0, 0));
 
     public SchemaEditor(Schema schema, @Nullable String sessionKeyspace, Replication replication) {
@@ -52,6 +53,10 @@ public final class SchemaEditor {
 
     public FeatureLevel getFeatureLevel() {
         return featureLevel;
+    }
+
+    public void setHasArchive(boolean isArchiving) {
+        hasArchive = isArchiving;
     }
 
     public void setMetadataLossCount(int lossCount) {
@@ -72,7 +77,17 @@ public final class SchemaEditor {
         if (changed.getTables().anyMatch(table -> !table.constraints().isEmpty())) {
             Features.checkAvailable(featureLevel, "CHECK");
         }
+        changed.getTables().filter(Table::hasChangeFeed).forEach(this::checkChangeFeed);
         return changed;
+    }
+
+    /** A table keeps its feed while the archive is stopped. An archive implies the feature level of release 0.7.0. */
+    private void checkChangeFeed(Table table) {
+        Table previous = schema.findTable(table.keyspace(), table.name());
+        if (!hasArchive && (previous == null || !previous.hasChangeFeed())) {
+            throw CqlException.invalid(
+                    "cdc = true needs an archive; start one with 'rondo admin archive start --location LOCATION'");
+        }
     }
 
     private Schema applyStatement(SchemaStatement statement) {

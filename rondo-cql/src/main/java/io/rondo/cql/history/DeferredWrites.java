@@ -6,6 +6,7 @@ import io.rondo.cql.row.StoredRow;
 import io.rondo.protocol.api.Workspace;
 import io.rondo.protocol.bytes.ByteView;
 import io.rondo.protocol.ring.ClockGaps;
+import io.rondo.protocol.row.Change;
 import io.rondo.protocol.row.Page;
 import io.rondo.protocol.row.Span;
 import io.rondo.protocol.row.Write;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 public final class DeferredWrites implements Workspace {
     private final Workspace workspace;
     private final List<Write> writes = new ArrayList<>(1);
+    private final List<Change> changes = new ArrayList<>(0);
 
     public DeferredWrites(Workspace workspace) {
         this.workspace = workspace;
@@ -27,6 +29,7 @@ public final class DeferredWrites implements Workspace {
     }
 
     void applyWrites() {
+        changes.forEach(workspace::addChange);
         for (int index = 0; index < writes.size(); index++) {
             workspace.write(writes.get(index));
         }
@@ -74,6 +77,11 @@ public final class DeferredWrites implements Workspace {
 
     private static boolean isEqual(@Nullable ByteView first, @Nullable ByteView second) {
         return (first == null || second == null) ? first == null && second == null : first.compareUnsigned(second) == 0;
+    }
+
+    @Override
+    public void addChange(Change change) {
+        changes.add(change);
     }
 
     @Override

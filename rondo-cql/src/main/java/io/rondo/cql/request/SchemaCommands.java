@@ -335,6 +335,7 @@ final class SchemaCommands {
         editor.setValidation(new Constraint.Validation(
                 environment.schema().getVersion() + 1,
                 environment.cluster().getLocalNode().hostId()));
+        editor.setHasArchive(environment.cluster().hasArchive());
         editor.setMetadataLossCount(environment.cluster().countMetadataLosses());
         return editor;
     }

@@ -44,6 +44,9 @@ public final class SchemaCodec implements StoredValue.Codec<Schema> {
     /** The index on the column follows. Set only at the feature level of release 0.7.0. */
     private static final int HAS_INDEX = 8;
 
+    /** A bit above every default TTL. Set only at the feature level of release 0.7.0. */
+    private static final int HAS_CHANGE_FEED = 1 << 30;
+
     /** Reads {@link Schema#fenceVersion}, which follows the format version, without decoding the rest of {@code value}. */
     public static long readFenceVersion(Register.Value value) {
         if (value.version() == 0) {
@@ -229,23 +232,29 @@ public final class SchemaCodec implements StoredValue.Codec<Schema> {
                         table.columns(),
                         (target, each) -> writeColumn(each, table.getConstraints(each), table.findIndex(each), target))
                 .writeVarint(table.nextColumnId())
-                .writeVarint(table.defaultTtlSeconds());
+                .writeVarint(table.defaultTtlSeconds() | (table.hasChangeFeed() ? HAS_CHANGE_FEED : 0));
         writer.writeString(table.comment());
     }
 
     private static Table readTable(ByteReader reader, String keyspace) {
         List<Constraint> constraints = new ArrayList<>();
         List<Index> indexes = new ArrayList<>();
+        String name = reader.readString();
+        int id = reader.readVarint();
+        List<Column> columns = reader.readList(input -> readColumn(input, keyspace, constraints, indexes));
+        int nextColumnId = reader.readVarint();
+        int ttlAndFlag = reader.readVarint();
         return new Table(
                 keyspace,
-                reader.readString(),
-                reader.readVarint(),
-                reader.readList(input -> readColumn(input, keyspace, constraints, indexes)),
-                reader.readVarint(),
-                reader.readVarint(),
+                name,
+                id,
+                columns,
+                nextColumnId,
+                ttlAndFlag & ~HAS_CHANGE_FEED,
                 reader.readString(),
                 constraints,
-                indexes);
+                indexes,
+                (ttlAndFlag & HAS_CHANGE_FEED) != 0);
     }
 
     private static void writeColumn(

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param nextColumnId above the ID of every column that the table has ever had
  * @param constraints by column ID, and for one column the validated one first
  * @param indexes by column ID, and at most one for each column
+ * @param hasChangeFeed the option {@code cdc}
  */
 public record Table(
         String keyspace,
@@ -29,7 +30,8 @@ public record Table(
         int defaultTtlSeconds,
         String comment,
         List<Constraint> constraints,
-        List<Index> indexes) {
+        List<Index> indexes,
+        boolean hasChangeFeed) {
     private static final Comparator<Column> COLUMN_ORDER = Comparator.comparing(Column::kind)
             .thenComparingInt(Column::position)
             .thenComparing(Column::name);
@@ -52,7 +54,7 @@ public record Table(
             int nextColumnId,
             int defaultTtlSeconds,
             String comment) {
-        this(keyspace, name, id, columns, nextColumnId, defaultTtlSeconds, comment, List.of(), List.of());
+        this(keyspace, name, id, columns, nextColumnId, defaultTtlSeconds, comment, List.of(), List.of(), false);
     }
 
     public List<Column> getColumns(Column.Kind kind) {
@@ -105,17 +107,44 @@ public record Table(
 
     public Table withConstraints(List<Constraint> newConstraints) {
         return new Table(
-                keyspace, name, id, columns, nextColumnId, defaultTtlSeconds, comment, newConstraints, indexes);
+                keyspace,
+                name,
+                id,
+                columns,
+                nextColumnId,
+                defaultTtlSeconds,
+                comment,
+                newConstraints,
+                indexes,
+                hasChangeFeed);
     }
 
     public Table withOptions(int newDefaultTtlSeconds, String newComment) {
         return new Table(
-                keyspace, name, id, columns, nextColumnId, newDefaultTtlSeconds, newComment, constraints, indexes);
+                keyspace,
+                name,
+                id,
+                columns,
+                nextColumnId,
+                newDefaultTtlSeconds,
+                newComment,
+                constraints,
+                indexes,
+                hasChangeFeed);
     }
 
     public Table withIndexes(List<Index> newIndexes) {
         return new Table(
-                keyspace, name, id, columns, nextColumnId, defaultTtlSeconds, comment, constraints, newIndexes);
+                keyspace,
+                name,
+                id,
+                columns,
+                nextColumnId,
+                defaultTtlSeconds,
+                comment,
+                constraints,
+                newIndexes,
+                hasChangeFeed);
     }
 
     /** This table without rows: it has the ID {@code firstId}, and its indexes have the following ones. */
@@ -136,7 +165,16 @@ public record Table(
 
     private Table withId(int newId) {
         return new Table(
-                keyspace, name, newId, columns, nextColumnId, defaultTtlSeconds, comment, constraints, indexes);
+                keyspace,
+                name,
+                newId,
+                columns,
+                nextColumnId,
+                defaultTtlSeconds,
+                comment,
+                constraints,
+                indexes,
+                hasChangeFeed);
     }
 
     /** The table IDs under which the rows and the index entries of this table are stored. */
@@ -160,9 +198,14 @@ public record Table(
                 .orElseThrow();
     }
 
+    public Table withChangeFeed(boolean isEnabled) {
+        return new Table(
+                keyspace, name, id, columns, nextColumnId, defaultTtlSeconds, comment, constraints, indexes, isEnabled);
+    }
+
     /** This table without what affects no result. */
     Table withoutCommentAndConstraints() {
-        return comment.isEmpty() && constraints.isEmpty() && indexes.isEmpty()
+        return comment.isEmpty() && constraints.isEmpty() && indexes.isEmpty() && !hasChangeFeed
                 ? this
                 : new Table(keyspace, name, id, columns, nextColumnId, defaultTtlSeconds, "");
     }
@@ -181,7 +224,8 @@ public record Table(
                 constraints.stream()
                         .filter(constraint -> columnIds.contains(constraint.columnId()))
                         .toList(),
-                indexes);
+                indexes,
+                hasChangeFeed);
     }
 
     @Override

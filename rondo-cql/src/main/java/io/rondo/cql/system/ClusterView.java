@@ -64,6 +64,11 @@ public interface ClusterView {
     /** How often {@code recover-range} has forced the metadata range. */
     int countMetadataLosses();
 
+    /** Whether the nodes write an archive, which a change feed needs. */
+    default boolean hasArchive() {
+        return false;
+    }
+
     /** Whether so many nodes are down that some range may lack a majority. */
     boolean mayLackMajority();
 

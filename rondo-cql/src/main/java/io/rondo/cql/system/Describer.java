@@ -213,6 +213,9 @@ public final class Describer {
                             column -> quoteName(column.name()) + (column.isDescending() ? " DESC" : " ASC"))
                     + ")");
         }
+        if (table.hasChangeFeed()) {
+            options.add("cdc = true");
+        }
         if (!table.comment().isEmpty()) {
             options.add("comment = " + quoteString(table.comment()));
         }

@@ -125,17 +125,18 @@ final class SystemRows {
     /** Drivers read the maps without a null check. */
     private static Map<String, Object> describeTable(Table table) {
         boolean hasCounters = table.columns().stream().anyMatch(column -> column.type() == NativeType.COUNTER);
-        return Map.of(
-                "keyspace_name", table.keyspace(),
-                "table_name", table.name(),
-                "id", createUuid(table + " " + table.id()),
-                "flags", hasCounters ? Set.of("compound", "counter") : Set.of("compound"),
-                "comment", table.comment(),
-                "default_time_to_live", table.defaultTtlSeconds(),
-                "caching", Map.of(),
-                "compaction", Map.of(),
-                "compression", Map.of(),
-                "extensions", Map.of());
+        return Map.ofEntries(
+                Map.entry("keyspace_name", table.keyspace()),
+                Map.entry("table_name", table.name()),
+                Map.entry("id", createUuid(table + " " + table.id())),
+                Map.entry("flags", hasCounters ? Set.of("compound", "counter") : Set.of("compound")),
+                Map.entry("comment", table.comment()),
+                Map.entry("default_time_to_live", table.defaultTtlSeconds()),
+                Map.entry("cdc", table.hasChangeFeed()),
+                Map.entry("caching", Map.of()),
+                Map.entry("compaction", Map.of()),
+                Map.entry("compression", Map.of()),
+                Map.entry("extensions", Map.of()));
     }
 
     private static Map<String, Object> describeColumn(String keyspace, String table, Column column) {

@@ -8,6 +8,7 @@ import io.rondo.cql.bytes.ThreadCache;
 import io.rondo.cql.bytes.Writers;
 import io.rondo.cql.command.Check;
 import io.rondo.cql.command.ColumnReference;
+import io.rondo.cql.command.FeedTables;
 import io.rondo.cql.command.Mutation;
 import io.rondo.cql.command.Operand;
 import io.rondo.cql.command.Operation;
@@ -31,6 +32,8 @@ import io.rondo.protocol.bytes.ByteView;
 import io.rondo.protocol.bytes.ByteWriter;
 import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Span;
+import it.unimi.dsi.fastutil.ints.IntAVLTreeSet;
+import it.unimi.dsi.fastutil.ints.IntSortedSet;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -55,6 +58,7 @@ final class ProgramBuilder implements Bindings.ErrorCollector {
     private final Set<RowConstraints> constraints = new LinkedHashSet<>();
     private final List<ReturnedRows.ReturnedRow> returnedRows = new ArrayList<>();
     private final List<ProgramEpilogue.FirstRow> firstRows = new ArrayList<>();
+    private final IntSortedSet feedTableIds = new IntAVLTreeSet();
     private boolean returnsInitialRows;
     private final List<Mutation> mutations = new ArrayList<>();
     private final List<ProgramLogic.Branch> branches = new ArrayList<>();
@@ -134,6 +138,10 @@ final class ProgramBuilder implements Bindings.ErrorCollector {
         if (constraints.add(tableConstraints)) {
             addPart(tableConstraints.getEncodedLength());
         }
+    }
+
+    void addFeedTable(int tableId) {
+        feedTableIds.add(tableId);
     }
 
     Operand countOperand(Operand operand) {
@@ -287,13 +295,22 @@ final class ProgramBuilder implements Bindings.ErrorCollector {
     }
 
     private @Nullable ProgramEpilogue drainEpilogue() {
-        if (constraints.isEmpty() && returnedRows.isEmpty() && firstRows.isEmpty()) {
+        if (constraints.isEmpty() && returnedRows.isEmpty() && firstRows.isEmpty() && feedTableIds.isEmpty()) {
             return null;
         }
         ProgramEpilogue epilogue = new ProgramEpilogue(
                 List.copyOf(constraints),
                 returnedRows.isEmpty() ? null : new ReturnedRows(drain(returnedRows), returnsInitialRows),
-                drain(firstRows));
+                drain(firstRows),
+                feedTableIds.isEmpty()
+                        ? null
+                        : new FeedTables(
+                                feedTableIds.toIntArray(),
+                                requireNonNull(execution)
+                                        .getCluster()
+                                        .getSchema()
+                                        .fenceVersion()));
+        feedTableIds.clear();
         constraints.clear();
         return epilogue;
     }

@@ -84,6 +84,9 @@ record WriteStatement(
         for (int index = 0; index < constraints.size(); index++) {
             program.addConstraints(constraints.get(index));
         }
+        if (layout.table().hasChangeFeed()) {
+            program.addFeedTable(layout.table().id());
+        }
         if (computed != null) {
             computed.bind(this, bindings, program, statementIndex, returnsRows);
             return;

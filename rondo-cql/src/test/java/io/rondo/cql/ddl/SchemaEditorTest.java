@@ -148,7 +148,7 @@ class SchemaEditorTest {
             CREATE TABLE u (k int PRIMARY KEY, a line) | needs frozen<line>
             CREATE TABLE u (k int PRIMARY KEY, a string) | Unknown type ks.string
             CREATE TABLE u (k int PRIMARY KEY) WITH CLUSTERING ORDER BY (k DESC) | not a prefix
-            CREATE TABLE u (k int PRIMARY KEY) WITH cdc = true | Unsupported feature
+            CREATE TABLE u (k int PRIMARY KEY) WITH cdc = true | cdc = true needs an archive
             CREATE TABLE u (k int PRIMARY KEY) WITH colour = 1 | Unknown property 'colour'
             ALTER TABLE t DROP c | Cannot drop PRIMARY KEY column
             ALTER TABLE t RENAME c TO v | Duplicate column 'v'

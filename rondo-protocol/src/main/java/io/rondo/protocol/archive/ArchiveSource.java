@@ -38,6 +38,11 @@ public final class ArchiveSource {
     /** Another replica takes over an interval that has been final for this many barrier intervals, or up to twice as many. */
     private static final int TAKEOVER_IN_BARRIER_INTERVALS = 4;
 
+    /** The history limit applies to unsealed outcomes once the host has not read all due ones for this many barrier intervals. */
+    private static final int SEALING_TIMEOUT_IN_BARRIER_INTERVALS = 16;
+
+    private static final long NO_DEADLINE = Long.MAX_VALUE;
+
     /** Bounds the time for which one call occupies the event loop. */
     private static final int TARGET_OUTCOMES_PER_BATCH = 4096;
 
@@ -57,6 +62,7 @@ public final class ArchiveSource {
     private Int2ObjectMap<Bound> overdueEnds = new Int2ObjectOpenHashMap<>();
 
     private long periodEndMicros;
+    private long sealingDeadlineMicros = NO_DEADLINE;
 
     public ArchiveSource(
             Identity self,
@@ -76,6 +82,7 @@ public final class ArchiveSource {
         this.observer = observer;
         this.state = state;
         this.backlog = state.getArchiveBacklog();
+        backlog.setSealingCheck(this::isHostSealing);
     }
 
     /** Reads the intervals that this replica should seal now, up to about {@code byteLimit}. */
@@ -105,8 +112,11 @@ public final class ArchiveSource {
             if (isPartial && intervals.isEmpty()) {
                 readBatch(archiveEpoch, Math.clamp(2L * byteLimit, 1, Integer.MAX_VALUE), callback);
             } else {
-                callback.accept(
-                        new LogBatch(intervals, outcomes, isPartial || positions.size() >= TARGET_OUTCOMES_PER_BATCH));
+                boolean isTruncated = isPartial || positions.size() >= TARGET_OUTCOMES_PER_BATCH;
+                if (!isTruncated) {
+                    extendSealingDeadline();
+                }
+                callback.accept(new LogBatch(intervals, outcomes, isTruncated));
             }
         });
     }
@@ -140,6 +150,19 @@ public final class ArchiveSource {
         return range != null && range.isCurrent() && findPreferredReplica(rangeIndex, isDown) == self.getNodeId()
                 ? new BaseScan(ring, state, range, settings.chunkBytes())
                 : null;
+    }
+
+    /** After a restart, the first call starts the timeout. */
+    private boolean isHostSealing() {
+        if (sealingDeadlineMicros == NO_DEADLINE) {
+            extendSealingDeadline();
+        }
+        return scheduler.getNowMicros() < sealingDeadlineMicros;
+    }
+
+    private void extendSealingDeadline() {
+        sealingDeadlineMicros =
+                scheduler.getNowMicros() + SEALING_TIMEOUT_IN_BARRIER_INTERVALS * settings.barrierIntervalMicros();
     }
 
     private void startPeriodIfDue() {

@@ -237,13 +237,24 @@ public final class BarrierRounds {
 
         if (result.scope().digest() == null
                 || matchesDigest(range, result.scope(), result.bound().micros())) {
-            dueMicros[range.getIndex()] = NOT_DUE;
+            if (!missesTimestampAhead(range, result)) {
+                dueMicros[range.getIndex()] = NOT_DUE;
+            }
             completion.onResult(range, result);
         } else {
             observer.countEvent(Event.BARRIER_DIGEST_DIFFERED);
             dueMicros[range.getIndex()] = scheduler.getNowMicros();
             rangesNeedingList.set(range.getIndex());
         }
+    }
+
+    /** With an archive, a replica that has missed a timestamp far ahead of the clock repeats barriers below it, which must postpone no other. */
+    private boolean missesTimestampAhead(RangeState range, BarrierResult result) {
+        if (ring.getArchiveEpoch() == ArchiveConfig.NO_EPOCH) {
+            return false;
+        }
+        long aheadMicros = state.getCurrentMicros(range) + settings.barrierIntervalMicros();
+        return range.getHighestMicros() > aheadMicros && result.bound().micros() <= aheadMicros;
     }
 
     /** Whether {@code range} has applied all that the digest of a barrier at {@code micros} stands for, and nothing else below it. */
@@ -273,7 +284,8 @@ public final class BarrierRounds {
                 || state.getStateBytes() >= settings.maxStateBytes() / BUSY_MEMORY_DIVISOR
                 || !range.findUnfinished(range.getFenceMicros()).isEmpty();
         double intervals = isUndrained ? 0.1 : isBusy || isRelay ? 1 : 3;
-        double jitter = random.nextDouble(0.5);
+        // The latest barrier of all ranges sets the lag of the archive and of the change feed.
+        double jitter = random.nextDouble(ring.getArchiveEpoch() == ArchiveConfig.NO_EPOCH ? 0.5 : 0.1);
         double staggeredMicros = intervals * settings.barrierIntervalMicros() * (0.75 * (1 + rank) + jitter);
         // A round must have time to finish. The rank does not multiply that, since an idle engine's timeouts can be
         // outdated.

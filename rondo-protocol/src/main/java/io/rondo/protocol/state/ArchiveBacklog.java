@@ -8,6 +8,7 @@ import io.rondo.protocol.txn.Bound;
 import io.rondo.protocol.txn.LogInterval;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
 /**
@@ -20,6 +21,7 @@ public final class ArchiveBacklog {
     private final ReplicaIndexes indexes;
     private final UnsealedIndex unsealed;
     private final JournalRecords records;
+    private BooleanSupplier sealingCheck = () -> false;
 
     ArchiveBacklog(Ring ring, Observer observer, ReplicaIndexes indexes, JournalRecords records) {
         this.ring = ring;
@@ -28,6 +30,11 @@ public final class ArchiveBacklog {
         this.unsealed = indexes.unsealed;
         this.records = records;
         unsealed.archiveEpoch = ring.getArchiveEpoch();
+    }
+
+    /** While {@code check} returns true, the host seals the outcomes about as fast as they become due, so checkpoints discard none. */
+    public void setSealingCheck(BooleanSupplier check) {
+        sealingCheck = check;
     }
 
     /** Follows the start or the stop of an archive, and opens an interval for each range that has none. */
@@ -93,10 +100,10 @@ public final class ArchiveBacklog {
         }));
     }
 
-    /** Journals every range's intervals again, without the outcomes whose records are below {@code limitPosition}. */
+    /** Journals every range's intervals again, and unless the host is sealing, without the outcomes whose records are below {@code limitPosition}. */
     public void saveCheckpoint(long limitPosition) {
         unsealed.outcomesByRange.forEach((range, outcomes) -> {
-            if (outcomes.getOldestPosition() < limitPosition) {
+            if (outcomes.getOldestPosition() < limitPosition && !sealingCheck.getAsBoolean()) {
                 observer.countEvent(Event.UNSEALED_OUTCOMES_DISCARDED);
                 Bound bound = Bound.of(outcomes.findBoundOfRecordsBelow(limitPosition));
                 saveIntervals(range, outcomes.getIntervals().stream().map(each -> each.selectFrom(bound)));

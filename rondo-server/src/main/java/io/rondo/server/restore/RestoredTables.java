@@ -61,7 +61,8 @@ public final class RestoredTables {
                 source.defaultTtlSeconds(),
                 comment,
                 source.constraints().stream().filter(Constraint::isValidated).toList(),
-                List.of()));
+                List.of(),
+                false));
         Map<String, UserType> types = new HashMap<>(keyspace.types());
         table.columns().forEach(column -> addUserTypes(column.type(), types));
         Keyspace extended = new Keyspace(keyspace.name(), types, keyspace.tables());

@@ -3,8 +3,11 @@ package io.rondo.simulator.archive;
 import io.rondo.protocol.archive.LogEntry;
 import io.rondo.protocol.archive.LogSlice;
 import io.rondo.protocol.backup.WriteBlocks;
+import io.rondo.protocol.codec.ChangeCodec;
+import io.rondo.protocol.row.Change;
 import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Row;
+import io.rondo.protocol.row.Write;
 import io.rondo.protocol.txn.LogInterval;
 import io.rondo.simulator.check.ProtocolChecker;
 import io.rondo.simulator.cluster.Cluster;
@@ -81,7 +84,44 @@ final class ArchiveChecker {
             List<String> actual = describeEntries(slice.entries().stream());
             Invariant.ARCHIVE.require(actual.equals(expected), "%s has %s, expected %s", interval, actual, expected);
         }
+        committed.forEach(this::checkChanges);
         bases.forEach(base -> checkBase(base, committed.get(base.interval().range())));
+    }
+
+    /**
+     * The previous row of each change must be that of the serial order, and the changes of a transaction must add up to its writes. A
+     * command publishes all its writes on a token or none, but rows that a fault has altered can differ.
+     */
+    private void checkChanges(List<LogEntry> committed) {
+        NavigableMap<byte[], byte[]> rows = new TreeMap<>(Keys.ORDER);
+        for (LogEntry entry : committed) {
+            NavigableMap<byte[], byte[]> published = new TreeMap<>(rows);
+            entry.writes().forEach(write -> write.applyTo(rows));
+            int previousIndex = 0;
+            for (Change.Indexed indexed : ChangeCodec.decodeChanges(entry.changes(), entry.writes())) {
+                Write write = indexed.change().write();
+                byte[] previousValue = indexed.change().previousValue();
+                Invariant.ARCHIVE.require(
+                        indexed.commandIndex() >= previousIndex
+                                && (previousValue == null
+                                        || cluster.hasAlteredRows()
+                                        || Arrays.equals(previousValue, published.get(write.key()))),
+                        "a change at %s is out of order",
+                        entry.timestamp());
+                previousIndex = indexed.commandIndex();
+                write.applyTo(published);
+                cluster.countEvent(ArchiveEvent.CHANGE_PUBLISHED, 1);
+            }
+            Invariant.ARCHIVE.require(
+                    entry.changes().length == 0 || areEqual(published, rows),
+                    "the changes at %s differ from the writes",
+                    entry.timestamp());
+        }
+    }
+
+    private static boolean areEqual(NavigableMap<byte[], byte[]> first, NavigableMap<byte[], byte[]> second) {
+        return Arrays.deepEquals(first.keySet().toArray(), second.keySet().toArray())
+                && Arrays.deepEquals(first.values().toArray(), second.values().toArray());
     }
 
     /** Compares the end of the scan, and the timestamp after each later transaction that the archived log reaches. */
@@ -97,12 +137,7 @@ final class ArchiveChecker {
             applyEntries(archivedEntries, pointMicros, restored);
             applyEntries(committedEntries, pointMicros, expected);
             Invariant.ARCHIVE.require(
-                    Arrays.deepEquals(
-                                    restored.keySet().toArray(),
-                                    expected.keySet().toArray())
-                            && Arrays.deepEquals(
-                                    restored.values().toArray(),
-                                    expected.values().toArray()),
+                    areEqual(restored, expected),
                     "the base %s and the log differ from the serial order at %d",
                     base.interval(),
                     pointMicros);
@@ -137,7 +172,8 @@ final class ArchiveChecker {
 
     private static List<String> describeEntries(Stream<LogEntry> entries) {
         return entries.map(
-                        entry -> entry.timestamp() + "=" + HexFormat.of().formatHex(WriteBlocks.encode(entry.writes())))
+                        entry -> entry.timestamp() + "=" + HexFormat.of().formatHex(WriteBlocks.encode(entry.writes()))
+                                + "/" + HexFormat.of().formatHex(entry.changes()))
                 .toList();
     }
 }

@@ -3,6 +3,7 @@ package io.rondo.simulator.archive;
 /** What a campaign with an archive must reach. */
 public enum ArchiveEvent {
     OUTCOME_ARCHIVED,
+    CHANGE_PUBLISHED,
     BATCH_TRUNCATED,
     STORE_OUTAGE,
     BASE_ARCHIVED,

@@ -36,6 +36,7 @@ import org.jspecify.annotations.Nullable;
 public final class SimulatedArchive {
     private static final double BASE_CHANCE = 0.1;
     private static final double OUTAGE_CHANCE = 0.03;
+    private static final double FULL_SPOOL_CHANCE = 0.5;
 
     private record SpoolKey(int nodeId, int loopIndex) {}
 
@@ -51,6 +52,7 @@ public final class SimulatedArchive {
     private int archiveEpoch = ArchiveConfig.NO_EPOCH;
     private long outageEndMicros;
     private boolean hasOutages;
+    private boolean areSpoolsFull;
 
     public SimulatedArchive(Cluster cluster, ProtocolChecker protocol) {
         this.cluster = cluster;
@@ -78,7 +80,7 @@ public final class SimulatedArchive {
      * that have left the cluster or reached their history limit.
      */
     public void checkAndStop() {
-        hasOutages = false;
+        stopOutages();
         if (!waitUntil(() -> findGap() == null)) {
             cluster.getServingProcesses().forEach(process -> formerNodeIds.remove(process.getNodeId()));
             formerNodeIds.addAll(cluster.getNodeIdsWithEvent(Event.UNSEALED_OUTCOMES_DISCARDED));
@@ -92,6 +94,11 @@ public final class SimulatedArchive {
         checker.checkContents();
         archiveEpoch = ArchiveConfig.NO_EPOCH;
         cluster.getControlPlane().setArchive(cluster, null);
+    }
+
+    public void stopOutages() {
+        hasOutages = false;
+        outageEndMicros = 0;
     }
 
     /** The first committed part of the log that the archive lacks, or null. */
@@ -119,11 +126,12 @@ public final class SimulatedArchive {
         if (hasOutages && random.nextChance(OUTAGE_CHANCE)) {
             cluster.countEvent(ArchiveEvent.STORE_OUTAGE, 1);
             outageEndMicros = environment.getNowMicros() + intervalMicros * random.nextLogUniform(1, 50);
+            areSpoolsFull = random.nextChance(FULL_SPOOL_CHANCE);
         }
         for (NodeProcess process : cluster.getServingProcesses()) {
             formerNodeIds.add(process.getNodeId());
             for (EngineLoop loop : process.getLoops()) {
-                if (sealingLoops.add(loop)) {
+                if (!(areSpoolsFull && environment.getNowMicros() < outageEndMicros) && sealingLoops.add(loop)) {
                     runLater(loop, source -> sealBatch(loop, source));
                 }
                 runLater(loop, _ -> uploadSpool(loop));

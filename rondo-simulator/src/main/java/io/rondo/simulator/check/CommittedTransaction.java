@@ -1,7 +1,7 @@
 package io.rondo.simulator.check;
 
-import io.rondo.protocol.row.Write;
 import io.rondo.protocol.txn.Dependencies;
+import io.rondo.protocol.txn.Effect;
 import io.rondo.protocol.txn.Timestamp;
 import io.rondo.protocol.txn.TxnId;
 import java.util.HashMap;
@@ -19,7 +19,7 @@ final class CommittedTransaction {
     final Map<Long, List<Dependencies>> dependencySets = new HashMap<>();
 
     /** The writes of the first execution by token; empty until then. */
-    final Map<Long, List<Write>> writes = new HashMap<>();
+    final Map<Long, Effect> effectsByToken = new HashMap<>();
 
     /** The results of the first execution, in command order. */
     @Nullable

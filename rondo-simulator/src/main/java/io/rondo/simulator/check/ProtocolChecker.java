@@ -30,6 +30,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Checks the invariants of the protocol against the events of all engines, as they occur. */
@@ -151,7 +152,10 @@ public final class ProtocolChecker {
             transaction.results = List.copyOf(results);
             unexecuted.remove(transaction);
             for (Effect effect : effects) {
-                transaction.writes.put(effect.token(), List.copyOf(effect.writes()));
+                transaction.effectsByToken.put(
+                        effect.token(),
+                        new Effect(
+                                effect.token(), effect.predecessor(), List.copyOf(effect.writes()), effect.changes()));
                 lastExecutedByToken.merge(effect.token(), transaction.timestamp, Timestamp::max);
             }
         } else if (!predatesAnyLoss(id) && !Arrays.deepEquals(transaction.results.toArray(), results.toArray())) {
@@ -217,7 +221,8 @@ public final class ProtocolChecker {
     public List<byte[]> listWrittenValues(byte[] key) {
         long token = Keys.getToken(key);
         return commits.values().stream()
-                .flatMap(transaction -> transaction.writes.getOrDefault(token, List.of()).stream())
+                .flatMap(transaction -> Stream.ofNullable(transaction.effectsByToken.get(token)))
+                .flatMap(effect -> effect.writes().stream())
                 .filter(write -> write instanceof Write.Put && Arrays.equals(write.key(), key))
                 .map(write -> ((Write.Put) write).value())
                 .toList();
@@ -311,11 +316,14 @@ public final class ProtocolChecker {
     public List<LogEntry> listLogEntries(int range) {
         return commits.values().stream()
                 .sorted(Comparator.comparing(transaction -> transaction.timestamp))
-                .flatMap(transaction -> new TreeMap<>(transaction.writes)
+                .flatMap(transaction -> new TreeMap<>(transaction.effectsByToken)
                         .entrySet().stream()
                                 .filter(part -> ranges.getRange(part.getKey()) == range
-                                        && !part.getValue().isEmpty())
-                                .map(part -> new LogEntry(transaction.timestamp, part.getValue())))
+                                        && !part.getValue().writes().isEmpty())
+                                .map(part -> new LogEntry(
+                                        transaction.timestamp,
+                                        part.getValue().writes(),
+                                        part.getValue().changes())))
                 .toList();
     }
 
@@ -398,10 +406,11 @@ public final class ProtocolChecker {
         if (predatesAnyLoss(transaction.id)) {
             return;
         }
-        List<Write> expected = transaction.writes.get(effect.token());
-        if (expected == null || !Arrays.deepEquals(toArrays(expected), toArrays(effect.writes()))) {
+        Effect expected = transaction.effectsByToken.get(effect.token());
+        if (expected == null
+                || !Arrays.deepEquals(toArrays(expected.listEncodedWrites()), toArrays(effect.listEncodedWrites()))) {
             throw trace.createViolation(
-                    Invariant.EQUAL_EXECUTIONS, transaction.id, "has the writes", expected, "and", effect.writes());
+                    Invariant.EQUAL_EXECUTIONS, transaction.id, "has the writes", expected, "and", effect);
         }
     }
 

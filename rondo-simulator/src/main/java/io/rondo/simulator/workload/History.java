@@ -9,6 +9,16 @@ import java.util.List;
 public final class History {
     private final List<Operation> operations = new ArrayList<>();
     private long time;
+    private final boolean hasChangeFeed;
+
+    public History() {
+        this(false);
+    }
+
+    /** Each {@link TestCommand} gets {@code hasChangeFeed}. */
+    public History(boolean hasChangeFeed) {
+        this.hasChangeFeed = hasChangeFeed;
+    }
 
     public List<Operation> getOperations() {
         return Collections.unmodifiableList(operations);
@@ -19,7 +29,7 @@ public final class History {
     }
 
     public Operation startCommand(List<Statement> statements) {
-        return start(new Operation.Request.Submit(new TestCommand(operations.size() + 1, statements)));
+        return start(new Operation.Request.Submit(new TestCommand(operations.size() + 1, statements, hasChangeFeed)));
     }
 
     public Operation startRead(List<Span> spans) {

@@ -5,6 +5,8 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.rondo.protocol.api.Command;
 import io.rondo.protocol.api.Workspace;
+import io.rondo.protocol.row.Change;
+import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Row;
 import io.rondo.protocol.row.Span;
 import io.rondo.protocol.row.Write;
@@ -21,9 +23,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * A transaction of the workload. Its result holds its ID, its timestamp, whether its conditions held, and every row
  * that it read.
+ *
+ * @param hasChangeFeed whether it publishes its writes to even tokens.
  */
-public record TestCommand(int id, List<Statement> statements) implements Command {
+public record TestCommand(int id, List<Statement> statements, boolean hasChangeFeed) implements Command {
     private static final int MAX_LIST_BYTES = 8 * Integer.BYTES;
+
+    /** The bit of the encoded ID that stores {@link #hasChangeFeed}. The byte above it is the tag of the command. */
+    private static final int FEED_FLAG = 1 << 23;
 
     public static TestCommand decode(byte[] encoded) {
         ByteBuffer buffer = ByteBuffer.wrap(encoded);
@@ -33,7 +40,7 @@ public record TestCommand(int id, List<Statement> statements) implements Command
             statements.add(new Statement(
                     Statement.Kind.values()[buffer.get()], buffer.getLong(), buffer.get(), buffer.getInt()));
         }
-        return new TestCommand(id, statements);
+        return new TestCommand(id & ~FEED_FLAG, statements, (id & FEED_FLAG) != 0);
     }
 
     /** The ID of the command that returned {@code result}. */
@@ -82,12 +89,22 @@ public record TestCommand(int id, List<Statement> statements) implements Command
                     ? null
                     : statement.readsOnDemand() ? dependentWrites.get(statement) : createWrite(statement, workspace);
             if (write != null) {
-                workspace.write(write);
-                workspace.write(new Write.Put(
-                        TestRows.getKey(statement.token(), TestRows.VERSION_ROW), createValue(new byte[0])));
+                applyWrite(write, statement.kind() == Statement.Kind.COMPARE_AND_SET, workspace);
+                applyWrite(
+                        new Write.Put(
+                                TestRows.getKey(statement.token(), TestRows.VERSION_ROW), createValue(new byte[0])),
+                        false,
+                        workspace);
             }
         }
         return ByteBufUtil.getBytes(result);
+    }
+
+    private void applyWrite(Write write, boolean isRowLoaded, Workspace workspace) {
+        if (hasChangeFeed && Keys.getToken(write.key()) % 2 == 0) {
+            workspace.addChange(new Change(write, isRowLoaded ? workspace.get(write.key()) : null, null, 1, 0));
+        }
+        workspace.write(write);
     }
 
     /** Returns the rows that {@code statement} reads, and adds its write to {@code writes}. */
@@ -136,7 +153,7 @@ public record TestCommand(int id, List<Statement> statements) implements Command
 
     @Override
     public byte[] encode() {
-        ByteBuf buffer = Unpooled.buffer(Long.SIZE).writeInt(id);
+        ByteBuf buffer = Unpooled.buffer(Long.SIZE).writeInt(hasChangeFeed ? id | FEED_FLAG : id);
         for (Statement statement : statements) {
             buffer.writeByte(statement.kind().ordinal())
                     .writeLong(statement.token())

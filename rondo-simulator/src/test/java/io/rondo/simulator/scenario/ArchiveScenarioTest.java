@@ -16,9 +16,47 @@ import io.rondo.protocol.ring.NodeSet;
 import io.rondo.protocol.ring.Placement;
 import io.rondo.simulator.archive.SimulatedArchive;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** U90: no single replica of range 0 has all outcomes of the time for which a transaction on token A was stuck. */
+/** Schedules after which the archive's log must have no gap. */
 class ArchiveScenarioTest {
+    /** U113: the journal grows by several times the history limit in one barrier interval. */
+    @Test
+    void historyLimitDiscardsNothingWhileTheHostIsSealing() {
+        Scenario scenario = Scenario.withThreeReplicas(3);
+        SimulatedArchive archive = scenario.startArchive();
+        archive.stopOutages();
+        for (int index = 0; index < 600; index++) {
+            scenario.awaitSuccess(scenario.append(1 + index % 3, index % 2 == 0 ? TOKEN_A : TOKEN_B));
+        }
+        archive.checkAndStop();
+        assertThat(scenario.getEventCount(Event.UNSEALED_OUTCOMES_DISCARDED)).isZero();
+        assertThat(archive.findGap()).isNull();
+        scenario.finish();
+    }
+
+    /** U143: each node in turn misses a write, and the one that starts the barriers does not know its timestamp. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void logPassesATimestampFarAheadThatOneReplicaHasMissed(int missingNodeId) {
+        Scenario scenario = Scenario.withThreeReplicas(4);
+        SimulatedArchive archive = scenario.startArchive();
+        archive.stopOutages();
+        Interception loss = scenario.block(Packets.sentBy(4).and(Packets.sentTo(missingNodeId)));
+        scenario.getMachine(4).setClockOffsetMicros(3600 * SECOND);
+        Interception partition = scenario.block(Packets.sentTo(missingNodeId));
+        scenario.awaitSuccess(scenario.append(4, TOKEN_A));
+        scenario.runFor(10 * MILLISECOND);
+        partition.remove();
+        scenario.runFor(5 * SECOND);
+        assertThat(archive.findGap()).isNull();
+        loss.remove();
+        archive.checkAndStop();
+        scenario.finish();
+    }
+
+    /** U90: no single replica of range 0 has all outcomes of the time for which a transaction on token A was stuck. */
     @Test
     void logJoinsAfterTheOnlyReplicaMovesWithAStuckToken() {
         Scenario scenario = new Scenario(5, NodeSet.of(1), NodeSet.of(4));

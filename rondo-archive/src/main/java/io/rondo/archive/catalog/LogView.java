@@ -1,0 +1,190 @@
+package io.rondo.archive.catalog;
+
+import io.rondo.archive.format.Archive;
+import io.rondo.archive.format.ClockSample;
+import io.rondo.archive.format.ExtentCodec;
+import io.rondo.archive.format.ObjectIndex;
+import io.rondo.archive.format.ObjectReader;
+import io.rondo.archive.store.ObjectStore;
+import io.rondo.protocol.archive.LogEntry;
+import io.rondo.protocol.txn.LogInterval;
+import io.rondo.protocol.txn.Timestamp;
+import java.io.IOException;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The log of an archive from some cluster time on, at one listing. It needs no base copy. */
+public final class LogView {
+    /**
+     * How far the log of {@code range} continues without a gap.
+     *
+     * @param resumptionMicros the cluster time at which it continues after a gap at {@code endMicros}, or null if nothing follows
+     */
+    public record Coverage(
+            int range,
+            int lossEpoch,
+            long endMicros,
+            @Nullable Long resumptionMicros) {}
+
+    /**
+     * Why the log of {@code range} cannot be read further.
+     *
+     * @param resumptionMicros the cluster time from which the log of all requested ranges continues, or null if it does not
+     */
+    public record Gap(int range, @Nullable Long resumptionMicros) {}
+
+    /** Receives the entries below a cluster time, which it may lower while they are read. */
+    public interface EntrySink {
+        long getEndMicros();
+
+        void addEntry(LogEntry entry);
+    }
+
+    private final Archive archive;
+    private final Map<Integer, List<RangeLog.Piece>> piecesByRange;
+    private final List<Coverage> coverages;
+    private final List<String> problems;
+    private final long defectMicros;
+    private final CalendarMap calendar;
+
+    LogView(Archive archive, List<Segment> segments, List<String> problems, long defectMicros, long fromMicros) {
+        this.archive = archive;
+        this.problems = problems;
+        this.defectMicros = defectMicros;
+        piecesByRange = segments.stream()
+                .filter(segment -> segment.endMicros() >= fromMicros)
+                .flatMap(segment -> segment.intervals().stream()
+                        .filter(interval -> Timestamp.toClusterMicros(interval.toMicros()) >= fromMicros)
+                        .map(interval -> new RangeLog.Piece(interval, segment)))
+                .collect(Collectors.groupingBy(piece -> piece.interval().range()));
+        coverages = IntStream.range(0, archive.getRanges().getCount())
+                .mapToObj(range -> computeCoverage(range, fromMicros))
+                .toList();
+        calendar = new CalendarMap(
+                ClockSample.selectChanges(segments.stream().flatMap(segment -> segment.clockSamples().stream())));
+    }
+
+    public Coverage getCoverage(int range) {
+        return coverages.get(range);
+    }
+
+    /** The cluster time up to which the log of all {@code ranges} is complete. */
+    public long findEndMicros(int[] ranges) {
+        return IntStream.of(ranges)
+                .mapToLong(range -> getCoverage(range).endMicros())
+                .min()
+                .orElseThrow();
+    }
+
+    /** Empty if the log of {@code ranges} ends at {@link #findEndMicros} only because nothing later has been uploaded yet. */
+    public Optional<Gap> findGap(int[] ranges) {
+        List<Coverage> sorted = IntStream.of(ranges)
+                .mapToObj(this::getCoverage)
+                .sorted(Comparator.comparingLong(Coverage::endMicros))
+                .toList();
+        long endMicros = sorted.getFirst().endMicros();
+        // The median ignores a range whose timestamps have run ahead of the clock.
+        long medianMicros = coverages.stream()
+                .mapToLong(Coverage::endMicros)
+                .sorted()
+                .skip(coverages.size() / 2)
+                .findFirst()
+                .orElseThrow();
+        boolean isBlocked = endMicros < defectMicros || endMicros < medianMicros - Catalog.GAP_AGE_MICROS;
+        Gap gap = null;
+        long reachedMicros = endMicros;
+        // The gaps of other ranges that overlap the first one belong to it.
+        for (Coverage coverage : sorted) {
+            if (coverage.resumptionMicros() != null && coverage.endMicros() <= reachedMicros) {
+                reachedMicros = Math.max(reachedMicros, coverage.resumptionMicros());
+                gap = new Gap(gap == null ? coverage.range() : gap.range(), reachedMicros);
+            }
+        }
+        return Optional.ofNullable(
+                gap == null && isBlocked ? new Gap(sorted.getFirst().range(), null) : gap);
+    }
+
+    /** A message for each segment that is known to be missing or damaged. */
+    public List<String> getProblems() {
+        return problems;
+    }
+
+    public CalendarMap getCalendar() {
+        return calendar;
+    }
+
+    /** Reads each entry of {@code ranges} from the cluster time {@code fromMicros} on once, in no particular order. One segment is open at a time. */
+    public void readEntries(int[] ranges, long fromMicros, EntrySink sink) throws IOException, InterruptedException {
+        Map<ObjectStore.StoredObject, List<LogInterval>> partsBySegment = IntStream.of(ranges)
+                .boxed()
+                .flatMap(range -> streamLinks(range, fromMicros, sink.getEndMicros()))
+                .sorted(Comparator.comparingLong(link -> link.part().fromMicros()))
+                .collect(Collectors.groupingBy(
+                        link -> link.source().segment().object(),
+                        LinkedHashMap::new,
+                        Collectors.mapping(LogInterval.Link::part, Collectors.toList())));
+        Predicate<LogInterval> isNeeded = part -> Timestamp.toClusterMicros(part.fromMicros()) < sink.getEndMicros();
+        for (Map.Entry<ObjectStore.StoredObject, List<LogInterval>> segment : partsBySegment.entrySet()) {
+            if (segment.getValue().stream().anyMatch(isNeeded)) {
+                ObjectReader reader = new ObjectReader(
+                        archive, segment.getKey().key(), ObjectIndex.read(archive, segment.getKey()), _ -> true);
+                for (LogInterval interval :
+                        segment.getValue().stream().sorted(LogInterval.ORDER).toList()) {
+                    reader.readChain(interval, isNeeded, (part, contents) -> {
+                        for (LogEntry entry : ExtentCodec.decodeEntries(contents)) {
+                            if (entry.isIn(part)
+                                    && Timestamp.toClusterMicros(
+                                                    entry.timestamp().micros())
+                                            < sink.getEndMicros()) {
+                                sink.addEntry(entry);
+                            }
+                        }
+                    });
+                }
+            }
+        }
+    }
+
+    /** A cluster time has two timestamps, because a range may be rebased. */
+    private Stream<LogInterval.Link<RangeLog.Piece>> streamLinks(int range, long fromMicros, long toMicros) {
+        return Stream.of(0L, Timestamp.REBASE_OFFSET_MICROS)
+                .map(offset ->
+                        new LogInterval(range, getCoverage(range).lossEpoch(), fromMicros + offset, toMicros + offset))
+                .flatMap(interval -> interval
+                        .selectChain(
+                                streamPieces(range)
+                                        .filter(piece -> piece.interval().fromMicros() < interval.toMicros()
+                                                && piece.interval().toMicros() > interval.fromMicros())
+                                        .toList(),
+                                RangeLog.Piece::interval)
+                        .stream());
+    }
+
+    private Stream<RangeLog.Piece> streamPieces(int range) {
+        return piecesByRange.getOrDefault(range, List.of()).stream();
+    }
+
+    private Coverage computeCoverage(int range, long fromMicros) {
+        List<LogInterval> runs = LogInterval.joinAll(streamPieces(range).map(RangeLog.Piece::interval)).stream()
+                .map(LogInterval::selectCommonPart)
+                .filter(run -> Timestamp.toClusterMicros(run.toMicros()) >= fromMicros)
+                .toList();
+        boolean hasStart =
+                !runs.isEmpty() && Timestamp.toClusterMicros(runs.getFirst().fromMicros()) <= fromMicros;
+        long endMicros = hasStart ? Timestamp.toClusterMicros(runs.getFirst().toMicros()) : fromMicros;
+        Long resumptionMicros = runs.stream()
+                .skip(hasStart ? 1 : 0)
+                .map(run -> Math.max(endMicros + 1, Timestamp.toClusterMicros(run.fromMicros())))
+                .findFirst()
+                .orElse(null);
+        return new Coverage(range, hasStart ? runs.getFirst().lossEpoch() : 0, endMicros, resumptionMicros);
+    }
+}

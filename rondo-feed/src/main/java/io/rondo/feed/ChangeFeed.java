@@ -1,0 +1,232 @@
+package io.rondo.feed;
+
+import io.rondo.archive.catalog.Catalog;
+import io.rondo.archive.catalog.CatalogLoader;
+import io.rondo.archive.catalog.LogFollower;
+import io.rondo.archive.catalog.LogView;
+import io.rondo.archive.catalog.RestoreHolds;
+import io.rondo.archive.format.Archive;
+import io.rondo.archive.format.UnreadableObjectException;
+import io.rondo.protocol.bytes.ByteReader;
+import io.rondo.protocol.txn.Timestamp;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads whole transactions in commit order from an archive, without a connection to the cluster. A consumer that stores {@link #getCursor}
+ * atomically with its output of each batch processes every change exactly once. Not thread-safe.
+ */
+public final class ChangeFeed implements AutoCloseable {
+    private static final long MIN_SPAN_AFTER_LISTING_MICROS = 2_000_000;
+
+    private final FeedOptions options;
+    private final Archive archive;
+    private final LogFollower follower;
+    private final int[] dataRanges;
+    private final int[] allRanges;
+    private final SchemaLog schemaLog;
+    private LogView log;
+    private long cursorMicros;
+    private long spanMicros = MIN_SPAN_AFTER_LISTING_MICROS;
+
+    private ChangeFeed(FeedOptions options, Archive archive, @Nullable Cursor cursor, @Nullable Instant time)
+            throws IOException, InterruptedException {
+        this.options = options;
+        this.archive = archive;
+        if (cursor != null
+                && !(cursor.clusterId().equals(archive.getClusterId())
+                        && cursor.shard().equals(options.formatShard()))) {
+            throw new IOException("the cursor is of shard %s of cluster %s, but the feed is shard %s of cluster %s"
+                    .formatted(cursor.shard(), cursor.clusterId(), options.formatShard(), archive.getClusterId()));
+        }
+        // Adjacent ranges share the blocks of a segment.
+        int rangeCount = archive.getRanges().dataRangeCount();
+        dataRanges = IntStream.range(0, rangeCount)
+                .filter(range -> (long) range * options.shardCount() / rangeCount == options.shardNumber() - 1)
+                .toArray();
+        int metadataRange = archive.getRanges().getMetadataRange();
+        allRanges = IntStream.concat(IntStream.of(dataRanges), IntStream.of(metadataRange))
+                .toArray();
+        CatalogLoader loader = new CatalogLoader(archive);
+        Catalog catalog = loader.loadCatalog();
+        if (catalog.listWindows(metadataRange).isEmpty()) {
+            throw new IOException(Stream.concat(
+                            Stream.of("the archive at " + options.location()
+                                    + " has no readable schema; see 'rondo admin archive status'"),
+                            catalog.getProblems().stream().limit(1))
+                    .collect(Collectors.joining("; ")));
+        }
+        long oldestMicros = Math.max(
+                new RestoreHolds(archive).readCutoffMicros(),
+                catalog.findFirstBasePoint(metadataRange).orElseThrow());
+        cursorMicros = cursor != null
+                ? cursor.micros()
+                : time != null ? catalog.getCalendar().toClusterMicros(time) : oldestMicros;
+        schemaLog = new SchemaLog(archive, catalog, options.tables(), cursorMicros);
+        if (schemaLog.getEndMicros() > cursorMicros) {
+            throw FeedGapException.create(
+                    new LogView.Gap(metadataRange, Math.max(oldestMicros, schemaLog.getEndMicros())),
+                    cursorMicros,
+                    catalog.getCalendar(),
+                    catalog.getProblems());
+        }
+        follower = new LogFollower(archive, loader);
+        follower.listAllSegments();
+        schemaLog.readLog(follower.createView(schemaLog.getEndMicros()));
+        log = loadLog();
+        schemaLog.skipVersions(cursor == null ? 0 : cursor.schemaVersion(), cursorMicros);
+    }
+
+    /** Continues after {@code cursor}, or without one, starts at the oldest retained change. */
+    public static ChangeFeed open(FeedOptions options, @Nullable Cursor cursor)
+            throws IOException, InterruptedException {
+        return create(options, cursor, null);
+    }
+
+    /** Starts with the first change that a restore to {@code time} lacks. */
+    public static ChangeFeed openAt(FeedOptions options, Instant time) throws IOException, InterruptedException {
+        return create(options, null, time);
+    }
+
+    private static ChangeFeed create(FeedOptions options, @Nullable Cursor cursor, @Nullable Instant time)
+            throws IOException, InterruptedException {
+        Archive archive = Archive.openExisting(options.location(), options.keyFile());
+        try {
+            return new ChangeFeed(options, archive, cursor, time);
+        } catch (IOException | InterruptedException | RuntimeException e) {
+            archive.close();
+            throw e;
+        }
+    }
+
+    /**
+     * The next transactions, or none if the archive has no further one yet. After an exception, the call can be repeated.
+     *
+     * @throws FeedGapException if the log lacks the changes that follow the cursor
+     */
+    public List<Transaction> readBatch() throws IOException, InterruptedException {
+        try {
+            List<Transaction> batch = readListedLog();
+            if (batch.isEmpty() && follower.listNewSegments()) {
+                log = loadLog();
+                batch = readListedLog();
+            }
+            if (!batch.isEmpty() || findGap().isEmpty()) {
+                return batch;
+            }
+        } catch (UnreadableObjectException _) {
+            // A merge may have replaced the segment. Otherwise the read below fails too.
+        }
+        follower.listAllSegments();
+        log = loadLog();
+        List<Transaction> batch = readListedLog();
+        Optional<LogView.Gap> gap = batch.isEmpty() ? findGap() : Optional.empty();
+        if (gap.isPresent()) {
+            throw FeedGapException.create(gap.get(), cursorMicros, log.getCalendar(), log.getProblems());
+        }
+        return batch;
+    }
+
+    /** The position after the last batch. It also advances while the tables are idle. */
+    public Cursor getCursor() {
+        return new Cursor(archive.getClusterId(), options.formatShard(), cursorMicros, schemaLog.getDeliveredVersion());
+    }
+
+    /** Every change before this time has been delivered. */
+    public Instant getCursorTime() {
+        return log.getCalendar().toInstant(cursorMicros);
+    }
+
+    /** The selected tables that no readable version of the schema has with {@code cdc = true}. */
+    public List<String> listTablesWithoutFeed() {
+        return schemaLog.listTablesWithoutFeed();
+    }
+
+    @Override
+    public void close() {
+        archive.close();
+    }
+
+    private LogView loadLog() throws IOException, InterruptedException {
+        spanMicros = Math.max(spanMicros, MIN_SPAN_AFTER_LISTING_MICROS);
+        LogView listed = follower.createView(Math.min(cursorMicros, schemaLog.getEndMicros()));
+        schemaLog.readLog(listed);
+        schemaLog.skipVersions(0, cursorMicros);
+        return listed;
+    }
+
+    /** A cursor below the end of the log waits for a version of the schema that follows the end of the metadata's log. */
+    private Optional<LogView.Gap> findGap() {
+        return log.findGap(
+                cursorMicros < log.findEndMicros(allRanges)
+                        ? new int[] {archive.getRanges().getMetadataRange()}
+                        : allRanges);
+    }
+
+    private List<Transaction> readListedLog() throws IOException, InterruptedException {
+        long endMicros = log.findEndMicros(allRanges);
+        List<Transaction> batch = new ArrayList<>();
+        while (batch.isEmpty() && cursorMicros < endMicros) {
+            ChangeWindow window = new ChangeWindow(
+                    cursorMicros,
+                    Math.min(endMicros, cursorMicros + spanMicros),
+                    options.batchBytes(),
+                    schemaLog::mayBeSelected);
+            log.readEntries(dataRanges, cursorMicros, window);
+            List<ChangeWindow.Item> items = window.finishItems(schemaLog::canDecode);
+            if (window.getEndMicros() == cursorMicros) {
+                break;
+            }
+            int startIndex = 0;
+            for (int index = 1; index <= items.size(); index++) {
+                if (index == items.size()
+                        || ChangeWindow.Item.ORDER.compare(items.get(startIndex), items.get(index)) != 0) {
+                    addTransaction(items.subList(startIndex, index), batch);
+                    startIndex = index;
+                }
+            }
+            cursorMicros = window.getEndMicros();
+            spanMicros = window.estimateNextSpanMicros();
+            schemaLog.deliverVersions(cursorMicros, null, log.getCalendar(), batch);
+        }
+        return batch;
+    }
+
+    private void addTransaction(List<ChangeWindow.Item> items, List<Transaction> batch) {
+        ChangeWindow.Item first = items.getFirst();
+        Instant commitTime = log.getCalendar().toInstant(first.getClusterMicros());
+        List<ChangeEvent> events = new ArrayList<>(items.size());
+        for (ChangeWindow.Item item : items) {
+            schemaLog.deliverVersions(first.getClusterMicros(), item.change(), log.getCalendar(), batch);
+        }
+        for (ChangeWindow.Item item : items) {
+            RowDecoder decoder = schemaLog.findDecoder(item.change());
+            if (decoder != null) {
+                events.add(decoder.decodeEvent(item, commitTime, schemaLog.getClockGaps()));
+            }
+        }
+        if (!events.isEmpty()) {
+            Timestamp timestamp = first.timestamp();
+            byte[] requestId = first.change().requestId();
+            batch.add(new Transaction(
+                    timestamp.micros() + "-" + Long.toHexString(timestamp.origin()) + "-"
+                            + Long.toHexString(timestamp.sequence()) + "-" + first.commandIndex(),
+                    requestId == null
+                            ? null
+                            : new UUID(
+                                    ByteReader.getFixed(requestId, 0, Long.BYTES),
+                                    ByteReader.getFixed(requestId, Long.BYTES, Long.BYTES)),
+                    commitTime,
+                    first.change().requestChangeCount(),
+                    events));
+        }
+    }
+}
