@@ -91,7 +91,7 @@ class TtlStartTest {
     }
 
     @ParameterizedTest
-    @ValueSource(longs = {130_000, 400_000, 900_000})
+    @ValueSource(longs = {170_000, 400_000, 900_000})
     void nodeOnASlowLinkStartsATtlOnceItsTimeHasPassedTheArrival(long oneWayMicros) {
         cluster.minDelayMicros = cluster.maxDelayMicros = oneWayMicros;
         FakeNode joiner = cluster.addNodes(1, 3).getFirst();
@@ -152,8 +152,18 @@ class TtlStartTest {
     }
 
     @Test
+    void rebootedClusterSettlesBetweenDistantRegions() {
+        cluster.minDelayMicros = 150_000;
+        cluster.maxDelayMicros = 155_000;
+
+        rebootAllAfterOutage();
+
+        assertThat(cluster.nodes).allMatch(TtlStartTest::canStartTtl);
+    }
+
+    @Test
     void rebootedClusterSettlesOverSlowLinks() {
-        cluster.minDelayMicros = cluster.maxDelayMicros = 130_000;
+        cluster.minDelayMicros = cluster.maxDelayMicros = 170_000;
 
         rebootAllAfterOutage();
 

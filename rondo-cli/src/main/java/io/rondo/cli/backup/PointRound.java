@@ -18,10 +18,12 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -33,8 +35,11 @@ import java.util.function.Predicate;
  * nodes that intersects every majority of every range. So a slow minority does not prolong the hold.
  */
 final class PointRound {
-    private static final Duration HOLD_TIMEOUT = Duration.of(VoteHold.TIMEOUT_MICROS, ChronoUnit.MICROS);
+
     private static final Duration RESPONSE_TIMEOUT = Duration.ofSeconds(2);
+
+    /** The TCP and TLS handshakes and two requests take five round trips. */
+    private static final Duration CONNECTION_TIMEOUT = Duration.ofSeconds(4);
 
     private final AdminClient client;
     private final Address contact;
@@ -47,7 +52,8 @@ final class PointRound {
     /** The fenced nodes. If a move's barrier has not carried their fences to the new replicas, one of them knows of that move. */
     private final NavigableMap<Integer, Address> addressesByEpoch = new ConcurrentSkipListMap<>();
 
-    private final CompletableFuture<Boolean> shouldHold = new CompletableFuture<>();
+    private final Map<Integer, Long> roundTripsMicros = new ConcurrentHashMap<>();
+    private final CompletableFuture<Optional<HoldRequest>> holdRequest = new CompletableFuture<>();
     private final CompletableFuture<ResumeRequest> resumeRequest = new CompletableFuture<>();
     private volatile String lastFailure = "timeout";
 
@@ -63,9 +69,13 @@ final class PointRound {
             client.getClusterStatus(contact).nodes().stream()
                     .filter(ClusterStatus.Member::isUp)
                     .forEach(node -> Thread.startVirtualThread(() -> sendRequests(node)));
-            awaitQuorum(ring, connectedIds, _ -> true, RESPONSE_TIMEOUT);
-            shouldHold.complete(true);
-            Set<Integer> reportedIds = awaitQuorum(ring, holdingIds, _ -> true, HOLD_TIMEOUT);
+            long roundTripMicros = awaitQuorum(ring, connectedIds, _ -> true, CONNECTION_TIMEOUT).stream()
+                    .mapToLong(nodeId -> roundTripsMicros.getOrDefault(nodeId, 0L))
+                    .max()
+                    .orElse(0);
+            holdRequest.complete(Optional.of(new HoldRequest(holdId, roundTripMicros)));
+            Duration holdTimeout = Duration.of(VoteHold.computeTimeoutMicros(roundTripMicros), ChronoUnit.MICROS);
+            Set<Integer> reportedIds = awaitQuorum(ring, holdingIds, _ -> true, holdTimeout);
             long[] pointMicros = BackupPoints.choosePoints(minMicros, List.copyOf(reports))
                     .orElseThrow(() -> new IOException("an undecided transaction spans ranges with different points"));
             resumeRequest.complete(ResumeRequest.fromPoints(holdId, pointMicros));
@@ -75,7 +85,7 @@ final class PointRound {
             }
             return pointMicros;
         } finally {
-            shouldHold.complete(false);
+            holdRequest.complete(Optional.empty());
             resumeRequest.complete(cancellation);
         }
     }
@@ -87,12 +97,15 @@ final class PointRound {
             // A node of another cluster that ignores the recipient must not displace a member from the quorum.
             nodeClient.getClusterStatus(address);
             // This request has no effect. It opens the connection, so that writes do not wait for a TLS handshake.
+            long startNanos = System.nanoTime();
             sendResume(node, cancellation);
+            roundTripsMicros.put(node.id(), TimeUnit.NANOSECONDS.toMicros(System.nanoTime() - startNanos));
             connectedIds.add(node.id());
-            if (shouldHold.join() && !resumeRequest.isDone()) {
+            HoldRequest request = holdRequest.join().orElse(null);
+            if (request != null && !resumeRequest.isDone()) {
                 try {
                     reports.addAll(nodeClient
-                            .sendRequest(address, "backup/hold", new HoldRequest(holdId), HoldResponse.class)
+                            .sendRequest(address, "backup/hold", request, HoldResponse.class)
                             .reports());
                 } catch (IOException e) {
                     sendResume(node, cancellation);

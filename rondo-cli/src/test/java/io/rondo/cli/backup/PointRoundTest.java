@@ -18,6 +18,8 @@ import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -28,6 +30,8 @@ class PointRoundTest {
     private final List<HttpServer> servers = new ArrayList<>();
     private final List<ClusterStatus.Member> members = new ArrayList<>();
 
+    private volatile long remoteDelayMillis;
+
     @AfterEach
     void stopServers() {
         servers.forEach(server -> server.stop(0));
@@ -37,6 +41,15 @@ class PointRoundTest {
     void twoOfThreeReplicasEstablishThePoint() throws Exception {
         startNode(1, 1, Placement.Phase.STABLE, REPLICAS);
         startNode(3, 2, Placement.Phase.LEARNING, List.of(1, 2, 4));
+        assertThat(establishPoints()).containsExactly(7);
+    }
+
+    @Test
+    void holdLastsForTheRoundTripToAnotherRegion() throws Exception {
+        remoteDelayMillis = 300;
+        startNode(1, 1, Placement.Phase.STABLE, REPLICAS);
+        startNode(3, 1, Placement.Phase.STABLE, REPLICAS);
+
         assertThat(establishPoints()).containsExactly(7);
     }
 
@@ -55,6 +68,7 @@ class PointRoundTest {
     private void startNode(int nodeId, int epoch, Placement.Phase phase, List<Integer> target) throws IOException {
         InetAddress host = InetAddress.getLoopbackAddress();
         HttpServer server = HttpServer.create(new InetSocketAddress(host, 0), 0, "/", exchange -> {
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(nodeId == 1 ? 0 : remoteDelayMillis));
             Object response = switch (exchange.getRequestURI().getPath()) {
                 case "/admin/status" ->
                     new ClusterStatus(new UUID(0, 0), epoch, 3, true, 0, 0, 0, 0, 0, members, List.of());

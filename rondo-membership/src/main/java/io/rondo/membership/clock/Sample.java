@@ -11,8 +11,8 @@ import java.util.stream.LongStream;
  * @param wallErrorMicros the largest error of {@code wallOriginMicros}
  */
 record Sample(String zone, long wallOriginMicros, long wallErrorMicros, Pong pong, long receivedMicros) {
-    /** Half of this is the largest error with which a settled time passes from one node to the next. */
-    private static final long PRECISE_ROUND_TRIP_MICROS = 250_000;
+    /** Half of this is the largest error with which a settled time passes from one node to the next. It admits regions 300 ms apart. */
+    private static final long PRECISE_ROUND_TRIP_MICROS = 320_000;
 
     boolean hasClusterTime() {
         return pong.clusterMicros() != 0;

@@ -22,8 +22,10 @@ import java.util.function.Consumer;
  * are suspended, and none that starts afterwards commits below one, whatever the clocks show. See journal/backup.md.
  */
 public final class VoteHold {
-    /** A hold expires after this time, so that a failed backup cannot stall writes. */
+    /** A hold expires after this time and the backup's round trip, so that a failed backup cannot stall writes. */
     public static final long TIMEOUT_MICROS = 250_000;
+
+    private static final long MAX_ROUND_TRIP_MICROS = 750_000;
 
     private final Ring ring;
     private final Scheduler scheduler;
@@ -41,17 +43,21 @@ public final class VoteHold {
         this.onEnd = onEnd;
     }
 
+    public static long computeTimeoutMicros(long roundTripMicros) {
+        return TIMEOUT_MICROS + Math.clamp(roundTripMicros, 0, MAX_ROUND_TRIP_MICROS);
+    }
+
     public boolean isActive() {
         return expiry.isScheduled();
     }
 
     /** Returns empty, and changes nothing, if a hold is already active. */
-    public Optional<HoldReport> startHold(long holdId) {
+    public Optional<HoldReport> startHold(long holdId, long roundTripMicros) {
         if (isActive()) {
             return Optional.empty();
         }
         activeHoldId = holdId;
-        expiry = scheduler.schedule(TIMEOUT_MICROS, onEnd);
+        expiry = scheduler.schedule(computeTimeoutMicros(roundTripMicros), onEnd);
         Map<Integer, Long> boundMicrosByRange = new HashMap<>();
         Set<List<Integer>> undecidedRanges = new HashSet<>();
         for (RangeState range : getDataRanges()) {

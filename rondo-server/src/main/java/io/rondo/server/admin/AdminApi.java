@@ -148,8 +148,7 @@ public final class AdminApi {
             case "GET /admin/backup/metadata" -> runBackupOperation(BackupService::readMetadata);
             case "POST /admin/backup/chunk" ->
                 runBackupOperation(service -> service.readChunk(parseBody(body, BackupRequest.class)));
-            case "POST /admin/backup/hold" ->
-                runBackupOperation(service -> service.startHold(parseBody(body, HoldRequest.class)));
+            case "POST /admin/backup/hold" -> runBackupOperation(service -> service.startHold(HoldRequest.parse(body)));
             case "POST /admin/backup/resume" ->
                 runBackupOperation(service -> service.endHold(parseBody(body, ResumeRequest.class)));
             case "POST /admin/backup/renew" ->

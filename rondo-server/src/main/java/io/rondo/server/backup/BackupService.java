@@ -66,8 +66,8 @@ public final class BackupService {
 
     public HoldResponse startHold(HoldRequest request) throws IOException {
         List<HoldReport> reports = new ArrayList<>();
-        for (Optional<HoldReport> report :
-                awaitResult(engines.query(engine -> engine.getVoteHold().startHold(request.holdId())))) {
+        for (Optional<HoldReport> report : awaitResult(
+                engines.query(engine -> engine.getVoteHold().startHold(request.holdId(), request.roundTripMicros())))) {
             reports.add(report.orElseThrow(() -> new IOException("another backup is choosing its point")));
         }
         return new HoldResponse(reports);

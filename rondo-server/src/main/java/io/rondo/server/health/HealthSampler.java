@@ -83,17 +83,21 @@ final class HealthSampler {
                 metrics.stream().mapToLong(LoopMetrics::getRequestMicros).sum(), elapsedMicros);
         cpuNanos.update(
                 IntStream.range(0, metrics.size()).mapToLong(loopCpuNanos::get).sum(), elapsedMicros);
+        ClientAlternatives alternatives = ClientAlternatives.find(
+                requireNonNull(membership.getState()).nodes(),
+                membership.getHostId(),
+                nodeId -> membership.getHealth(nodeId).isUp());
         return new HealthSample(
                 elapsedMicros,
                 delayMicros,
-                combineHealth(assessments),
+                alternatives.filterHealth(combineHealth(assessments)),
                 assessments.stream().anyMatch(HealthAssessment::isCatchingUp),
                 assessments.stream().allMatch(HealthAssessment::hasAllReports),
                 !queries.stream().allMatch(CompletableFuture::isDone),
                 metrics.size(),
                 cpuNanos.perSecond / 1e9 / metrics.size(),
                 getLoad(isServing),
-                getMedianPeerLoad(assessments));
+                alternatives == ClientAlternatives.NONE ? ClientLoad.NOT_SERVING : getMedianPeerLoad(assessments));
     }
 
     /** A loop that is blocked, as by a log on a frozen file system, is left out until it responds. */

@@ -176,8 +176,8 @@ class BackupScenarioTest {
         List<HoldReport> reports = new ArrayList<>();
         for (int nodeId : nodeIds) {
             scenario.getLoop(nodeId)
-                    .execute(engine ->
-                            reports.add(engine.getVoteHold().startHold(HOLD_ID).orElseThrow()));
+                    .execute(engine -> reports.add(
+                            engine.getVoteHold().startHold(HOLD_ID, 0).orElseThrow()));
         }
         scenario.runUntil(() -> reports.size() == nodeIds.length);
         return BackupPoints.choosePoints(new long[2], reports);

@@ -21,8 +21,10 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** A session of the stock driver with default settings, the client library on it, and the numbering of the nodes. */
+/** A session of the stock driver with default settings, except that it also connects to other datacenters; the client library on it, and the numbering of the nodes. */
 public final class Connection implements AutoCloseable {
+    private static final int MAX_NODES_PER_REMOTE_DATACENTER = 1000;
+
     private final Supplier<Map<Integer, InetSocketAddress>> members;
     private final CqlSession session;
     private final RondoClient library;
@@ -34,6 +36,11 @@ public final class Connection implements AutoCloseable {
                 .addContactPoints(members.get().values())
                 .withLocalDatacenter(datacenter)
                 .withConfigLoader(DriverConfigLoader.programmaticBuilder()
+                        .withInt(
+                                DefaultDriverOption.LOAD_BALANCING_DC_FAILOVER_MAX_NODES_PER_REMOTE_DC,
+                                MAX_NODES_PER_REMOTE_DATACENTER)
+                        .withBoolean(
+                                DefaultDriverOption.LOAD_BALANCING_DC_FAILOVER_ALLOW_FOR_LOCAL_CONSISTENCY_LEVELS, true)
                         .startProfile(Call.SPECULATIVE_PROFILE)
                         .withString(
                                 DefaultDriverOption.SPECULATIVE_EXECUTION_POLICY_CLASS,

@@ -24,9 +24,13 @@ import java.util.stream.IntStream;
 /** The node processes of one run, numbered from 1. Thread-safe. Every command is logged in {@code commands.log}. */
 public final class LocalCluster implements AutoCloseable {
     public static final String DATACENTER = "dc1";
+    /** With this start option, each zone is a datacenter, and {@link #REGION_ROUND_TRIP_MILLIS} apply throughout. */
+    public static final String REGIONS_OPTION = "--datacenters=" + DATACENTER + ",dc2,dc3";
+
     public static final int CQL_PORT = 9042;
     static final int ZONE_COUNT = 3;
 
+    private static final Map<String, Integer> REGION_ROUND_TRIP_MILLIS = Map.of("z1,z2", 60, "z1,z3", 90, "z2,z3", 150);
     private static final int FIRST_SPARE_OFFSET = 100;
     private static final int SPARE_HOST_COUNT = 100;
 
@@ -45,6 +49,7 @@ public final class LocalCluster implements AutoCloseable {
     private final AtomicInteger lastNode = new AtomicInteger();
     private final Object faultFileLock = new Object();
     private volatile CommandRunner runner;
+    private volatile boolean hasRegions;
     private int allocatedHostCount;
 
     /** A node runs the release of the runner that has started it. The runners differ only for {@link UpgradeFaults}. */
@@ -72,6 +77,22 @@ public final class LocalCluster implements AutoCloseable {
         arguments.addAll(START_OPTIONS);
         arguments.addAll(options);
         runCommand("start", arguments.toArray());
+        hasRegions = options.contains(REGIONS_OPTION);
+        delayRegions();
+    }
+
+    /** Ends the faults of the network and the clocks. */
+    void healFaults() throws IOException {
+        runCommand("heal");
+        delayRegions();
+    }
+
+    private void delayRegions() throws IOException {
+        if (hasRegions) {
+            for (Map.Entry<String, Integer> delay : REGION_ROUND_TRIP_MILLIS.entrySet()) {
+                runCommand("delay", "--between", delay.getKey(), "--rtt-ms", delay.getValue());
+            }
+        }
     }
 
     /** Runs {@code rondo cluster COMMAND} on this cluster. A set of nodes becomes a comma-separated list. */

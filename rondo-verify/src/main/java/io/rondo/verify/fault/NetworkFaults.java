@@ -72,7 +72,7 @@ public final class NetworkFaults {
                 nodes,
                 () -> cluster.runCommand(command, arguments),
                 () -> Thread.sleep(FaultInjector.chooseHoldMillis(random)),
-                () -> cluster.runCommand("heal"));
+                cluster::healFaults);
     }
 
     private static void partitionNodes(FaultInjector injector, Set<Integer> nodes, boolean oneWay, int holdMillis)
@@ -87,6 +87,6 @@ public final class NetworkFaults {
                 others.size() < nodes.size() ? others : nodes,
                 () -> cluster.runCommand("partition", "--nodes", nodes, "--one-way=" + oneWay),
                 () -> Thread.sleep(holdMillis),
-                () -> cluster.runCommand("heal"));
+                cluster::healFaults);
     }
 }
