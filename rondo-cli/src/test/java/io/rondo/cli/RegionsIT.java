@@ -25,8 +25,11 @@ class RegionsIT {
     void stockDriverUsesItsOwnRegionAndSurvivesTheLossOfAnother() throws IOException {
         try (TestCluster cluster = new TestCluster(directory)) {
             cluster.start("--nodes 4 --datacenters A,B,C");
-            try (CqlSession session =
-                    cluster.createSessionBuilder(1).withLocalDatacenter("A").build()) {
+            try (CqlSession session = CqlSession.builder()
+                    .addContactPoint(new InetSocketAddress(cluster.getHost(1), 9042))
+                    .withLocalDatacenter("A")
+                    .withConfigLoader(TestCluster.createDriverConfig())
+                    .build()) {
                 session.execute("CREATE KEYSPACE game WITH replication ="
                         + " {'class': 'NetworkTopologyStrategy', 'A': 1, 'B': 1, 'C': 1}");
                 session.execute("CREATE TABLE game.items (id int PRIMARY KEY, value int)");

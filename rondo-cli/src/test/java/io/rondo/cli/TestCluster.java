@@ -135,7 +135,11 @@ public final class TestCluster implements AutoCloseable {
         return CqlSession.builder()
                 .addContactPoint(new InetSocketAddress(getHost(contactNodeNumber), Addresses.CLIENT_PORT))
                 .withLocalDatacenter("dc1")
-                .withConfigLoader(DriverConfigLoader.fromString("""
+                .withConfigLoader(createDriverConfig());
+    }
+
+    static DriverConfigLoader createDriverConfig() {
+        return DriverConfigLoader.fromString("""
                         datastax-java-driver {
                           basic.request.timeout = 1 minute
                           advanced.connection.init-query-timeout = 20 seconds
@@ -143,7 +147,7 @@ public final class TestCluster implements AutoCloseable {
                           advanced.metadata.schema.debouncer.window = 10 milliseconds
                           advanced.netty.io-group.shutdown.quiet-period = 0
                           advanced.netty.admin-group.shutdown.quiet-period = 0
-                        }"""));
+                        }""");
     }
 
     public CqlSession connect(int contactNodeNumber) {
