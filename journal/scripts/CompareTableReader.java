@@ -11,7 +11,7 @@ import org.rocksdb.RocksIterator;
 void main(String[] directories) throws Exception {
     for (String directory : directories) {
         try (RocksDB database = RocksDB.openReadOnly(directory);
-                TableCatalog tables = new TableCatalog(Runnable::run);
+                TableCatalog tables = new TableCatalog(Runnable::run, Long.MAX_VALUE);
                 RocksIterator iterator = database.newIterator()) {
             tables.refresh(database);
             int keyCount = 0;

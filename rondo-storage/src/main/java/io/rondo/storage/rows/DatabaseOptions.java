@@ -12,6 +12,7 @@ import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
 import org.rocksdb.EnvOptions;
 import org.rocksdb.IndexShorteningMode;
+import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.Options;
@@ -47,6 +48,9 @@ final class DatabaseOptions implements AutoCloseable {
     private static final int FLUSH_BYTES_PER_CACHE_BYTE = 4;
 
     private static final double INDEX_CACHE_RATIO = 0.9;
+
+    /** With a limit, RocksDB opens a file only for a scan or a compaction, instead of reading every index and filter at a start. */
+    private static final int MAX_OPEN_FILES = 1024;
 
     private static final int MEMTABLE_BYTES = 1 << 20;
     private static final int MAX_MEMTABLE_RANGE_DELETIONS = 256;
@@ -84,6 +88,7 @@ final class DatabaseOptions implements AutoCloseable {
                 .setAvoidUnnecessaryBlockingIO(true)
                 .setAvoidFlushDuringShutdown(true)
                 .setInfoLogLevel(InfoLogLevel.INFO_LEVEL)
+                .setMaxOpenFiles(MAX_OPEN_FILES)
                 .setMaxLogFileSize(1 << 20)
                 .setKeepLogFileNum(4)
                 .setStatsDumpPeriodSec(0)
@@ -152,6 +157,8 @@ final class DatabaseOptions implements AutoCloseable {
         return new BlockBasedTableConfig()
                 .setNoBlockCache(true)
                 .setFilterPolicy(tableFilter)
+                .setIndexType(IndexType.kTwoLevelIndexSearch)
+                .setEnableIndexCompression(false)
                 .setIndexBlockRestartInterval(INDEX_RESTART_INTERVAL);
     }
 

@@ -82,7 +82,7 @@ final class GuardedDatabase implements AutoCloseable {
         this.host = host;
         metadata = StoreMetadata.createEmpty(storeOptions.loopCount());
         damageFilters = new DamageFilters(directory.getPath());
-        tables = new TableCatalog(host::executeImport);
+        tables = new TableCatalog(host::executeImport, storeOptions.getIndexBudgetBytes());
         options = new DatabaseOptions(
                 storeOptions,
                 host.getBackgroundBudget(),

@@ -49,7 +49,7 @@ abstract sealed class BlockCursor extends ByteCursor permits DataCursor, IndexCu
     }
 
     /** Moves to the next entry, or at first to the first. Returns false and stays if there is none. */
-    final boolean advance() {
+    public final boolean advance() {
         if (position >= entriesEnd) {
             return false;
         }
@@ -59,7 +59,7 @@ abstract sealed class BlockCursor extends ByteCursor permits DataCursor, IndexCu
     }
 
     /** Moves to the previous entry. Returns false and stays if there is none. */
-    final boolean retreat() {
+    public final boolean retreat() {
         int targetOffset = entryOffset;
         if (targetOffset == 0) {
             return false;
@@ -77,7 +77,7 @@ abstract sealed class BlockCursor extends ByteCursor permits DataCursor, IndexCu
     }
 
     /** Like {@link #seek} in a block with entries, but searches outward from {@code fraction} of them, which touches less memory. */
-    final boolean seekNear(byte[] target, double fraction) {
+    public final boolean seekNear(byte[] target, double fraction) {
         int low = Math.clamp((long) (fraction * restartCount), 0, restartCount - 1);
         int high = restartCount - 1;
         for (int step = 2; low > 0 && !isRestartBelow(low, target); step *= 2) {
@@ -132,11 +132,11 @@ abstract sealed class BlockCursor extends ByteCursor permits DataCursor, IndexCu
         return entriesEnd == 0;
     }
 
-    final int compareKey(byte[] otherKey) {
+    public final int compareKey(byte[] otherKey) {
         return Arrays.compareUnsigned(key, 0, keyLength, otherKey, 0, otherKey.length);
     }
 
-    final byte[] getKey() {
+    public final byte[] getKey() {
         return Arrays.copyOf(key, keyLength);
     }
 

@@ -26,7 +26,7 @@ public final class BlockFilter {
 
     /** Null if the table file at {@code path} has no intact filter. */
     public static @Nullable BlockFilter copyFrom(Path path, BlockBounds bounds) throws IOException {
-        try (TableFile file = new TableFile(path)) {
+        try (TableFile file = new TableFile(path, true)) {
             KeyFilter filter = file.getFilter();
             return filter == null ? null : new BlockFilter(bounds, filter.toArray());
         } catch (UnreadableTableException _) {

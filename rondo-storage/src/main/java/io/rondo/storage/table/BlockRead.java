@@ -4,14 +4,20 @@ import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One disk read, of consecutive data blocks in ascending order.
+ * One disk read, of consecutive blocks in ascending order.
  *
  * @param fileIndex the position of {@code file} among those of its lookup, where 0 is the newest
+ * @param partitions null for data blocks. Otherwise the blocks are index partitions, and this gets their contents.
  */
-record BlockRead(TableFile file, int fileIndex, List<BlockHandle> blocks) {
+record BlockRead(
+        TableFile file,
+        int fileIndex,
+        List<BlockHandle> blocks,
+        @Nullable Map<BlockHandle, MemorySegment> partitions) {
     /** A block holds at most one value of this length, so a lookup meets few of them. */
     private static final int MIN_LARGE_VALUE_BYTES = 4096;
 
@@ -33,6 +39,10 @@ record BlockRead(TableFile file, int fileIndex, List<BlockHandle> blocks) {
     void decodeBlocks(MemorySegment bytes, int maxBlockBytes, byte[] start, byte[] end, List<Version> versions)
             throws IOException {
         for (BlockHandle block : blocks) {
+            if (partitions != null) {
+                partitions.put(block, file.copyPartition(block, bytes.asSlice(block.offset() - getOffset())));
+                continue;
+            }
             try (Arena arena = Arena.ofConfined()) {
                 DataCursor cursor = DataCursor.ofRows(file.getFooter()
                         .unpackBlock(block, bytes.asSlice(block.offset() - getOffset()), arena, maxBlockBytes));

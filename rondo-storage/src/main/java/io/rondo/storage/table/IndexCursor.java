@@ -3,14 +3,14 @@ package io.rondo.storage.table;
 import java.lang.foreign.MemorySegment;
 
 /**
- * Iterates over the index of a file. An entry's key is at least the last key of its data block, and below those of the next.
+ * Iterates over one block of an index.
  *
  * <pre>
  * entry = 0:varint            suffixLength:varint keySuffix blockOffset:varint blockLength:varint
  *       | sharedLength:varint suffixLength:varint keySuffix blockLengthIncrease:zigzag
  * </pre>
  */
-final class IndexCursor extends BlockCursor {
+final class IndexCursor extends BlockCursor implements BlockIndex {
     private long blockOffset;
     private int blockLength;
 
@@ -32,7 +32,8 @@ final class IndexCursor extends BlockCursor {
         }
     }
 
-    BlockHandle getBlock() {
+    @Override
+    public BlockHandle getBlock() {
         return new BlockHandle(blockOffset, blockLength);
     }
 }

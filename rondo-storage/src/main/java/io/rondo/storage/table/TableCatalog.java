@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Predicate;
@@ -23,19 +24,26 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Follows the table files of a database. A lookup sees the rows as of the last {@link #refresh}, without the memtable. A
- * compaction removes only garbage, so a refresh after it only frees the space of its inputs. Thread-safe.
+ * compaction removes only garbage, so a refresh after it only frees the space of its inputs. The first refresh reads only the
+ * {@linkplain TableFile summaries}, and files then become resident in the background, up to a memory budget. Thread-safe.
  */
 public final class TableCatalog implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(TableCatalog.class);
 
     private final Executor backgroundExecutor;
+    private final long budgetBytes;
     private final List<TableSet> sets = new ArrayList<>();
     private volatile @Nullable TableSet currentSet;
+    private boolean isBalancing;
     private volatile long memoryBytes;
     private volatile List<Long> levelBytes = List.of(0L);
 
-    /** {@code backgroundExecutor} closes files, which blocks if they are deleted. */
-    public TableCatalog(Executor backgroundExecutor) {
+    /**
+     * @param backgroundExecutor loads files, and closes them, which blocks if they are deleted
+     * @param budgetBytes the limit for {@link #getMemoryBytes}, which new files exceed until older ones are evicted
+     */
+    public TableCatalog(Executor backgroundExecutor, long budgetBytes) {
+        this.budgetBytes = budgetBytes;
         this.backgroundExecutor = backgroundExecutor;
     }
 
@@ -122,21 +130,28 @@ public final class TableCatalog implements AutoCloseable {
 
     /** RocksDB lists its files by level: in level 0 from the newest, and in the others in key order. */
     public synchronized void refresh(RocksDB database) {
+        List<LiveFileMetaData> descriptions = database.getLiveFilesMetaData();
         Map<String, @Nullable TableFile> openFiles = new HashMap<>();
         TableSet previousSet = currentSet;
         if (previousSet != null) {
             previousSet.streamMembers().forEach(member -> openFiles.put(member.name(), member.file()));
+        } else {
+            descriptions.parallelStream()
+                    .map(description -> tryOpenFile(getName(description), false))
+                    .filter(Objects::nonNull)
+                    .toList()
+                    .forEach(file -> openFiles.put(file.getPath().toString(), file));
         }
         List<List<TableSet.Member>> sortedRuns = new ArrayList<>();
         List<Long> newLevelBytes = new ArrayList<>(List.of(0L));
-        for (LiveFileMetaData description : database.getLiveFilesMetaData()) {
+        for (LiveFileMetaData description : descriptions) {
             int level = description.level();
             if (level == 0 || level >= newLevelBytes.size()) {
                 sortedRuns.add(new ArrayList<>());
                 newLevelBytes.addAll(Collections.nCopies(level + 1 - newLevelBytes.size(), 0L));
             }
             newLevelBytes.set(level, newLevelBytes.get(level) + description.size());
-            String name = description.path() + description.fileName();
+            String name = getName(description);
             TableFile file = openFiles.get(name);
             sortedRuns
                     .getLast()
@@ -144,21 +159,69 @@ public final class TableCatalog implements AutoCloseable {
                             name,
                             description.smallestKey(),
                             description.largestKey(),
-                            file != null ? file : tryOpenFile(name)));
+                            file != null ? file : tryOpenFile(name, true)));
         }
-        TableSet set = new TableSet(sortedRuns, () -> backgroundExecutor.execute(this::closeUnusedFiles));
-        sets.add(set);
         levelBytes = List.copyOf(newLevelBytes);
-        replaceCurrentSet(set);
+        publishFiles(sortedRuns);
     }
 
-    private static @Nullable TableFile tryOpenFile(String name) {
+    private static String getName(LiveFileMetaData description) {
+        return Path.of(description.path(), description.fileName()).toString();
+    }
+
+    private void publishFiles(List<List<TableSet.Member>> sortedRuns) {
+        TableSet set = new TableSet(sortedRuns, () -> backgroundExecutor.execute(this::closeUnusedFiles));
+        sets.add(set);
+        replaceCurrentSet(set);
+        scheduleBalancing();
+    }
+
+    private synchronized void scheduleBalancing() {
+        TableSet set = currentSet;
+        if (set == null || isBalancing) {
+            return;
+        }
+        List<TableFile> files =
+                ResidencyPlan.selectFilesToReopen(set.streamFiles().toList(), budgetBytes);
+        if (!files.isEmpty()) {
+            isBalancing = true;
+            backgroundExecutor.execute(() -> reopenFiles(files));
+        }
+    }
+
+    /** Reads without the lock, so that no flush waits. */
+    private void reopenFiles(List<TableFile> files) {
+        Map<TableFile, TableFile> replacements = new HashMap<>();
+        for (TableFile file : files) {
+            TableFile replacement = tryOpenFile(file.getPath().toString(), !file.isResident());
+            if (replacement == null) {
+                file.markUnopenable();
+            } else {
+                replacements.put(file, replacement);
+            }
+        }
+        closeFiles(publishReplacements(replacements));
+    }
+
+    /** Returns the replacements of the files that have left the database meanwhile. */
+    private synchronized Set<TableFile> publishReplacements(Map<TableFile, TableFile> replacements) {
+        isBalancing = false;
+        Set<TableFile> unusedFiles = new HashSet<>(replacements.values());
+        TableSet set = currentSet;
+        if (set != null) {
+            set.streamFiles().map(replacements::get).forEach(unusedFiles::remove);
+            publishFiles(set.replaceFiles(replacements));
+        }
+        return unusedFiles;
+    }
+
+    private static @Nullable TableFile tryOpenFile(String name, boolean isResident) {
         try {
-            return new TableFile(Path.of(name));
+            return new TableFile(Path.of(name), isResident);
         } catch (NoSuchFileException _) {
             return null; // Most likely a compaction has just ended, and another refresh follows.
         } catch (IOException e) {
-            LOGGER.warn("Only RocksDB can read {}, which is slower: {}", name, e.getMessage());
+            LOGGER.warn("Cannot load {}, so its reads are slower: {}", name, e.getMessage());
             return null;
         }
     }
@@ -216,6 +279,9 @@ public final class TableCatalog implements AutoCloseable {
     /** No lookup may continue afterwards. */
     @Override
     public void close() {
+        synchronized (this) {
+            currentSet = null;
+        }
         closeFiles(removeSets(_ -> true));
     }
 }

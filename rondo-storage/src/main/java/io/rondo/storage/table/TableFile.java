@@ -1,6 +1,8 @@
 package io.rondo.storage.table;
 
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.Objects.requireNonNull;
 
 import io.rondo.protocol.row.Keys;
 import io.rondo.storage.linux.DirectIo;
@@ -20,12 +22,17 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** An open table file, with its index, its filter and its range tombstones in memory. Thread-safe. */
+/**
+ * An open table file. Its summary is always in memory: the range tombstones and the top level of the index, which is the whole index
+ * in the files of releases up to 0.6.0. A <em>resident</em> file also has its filter and its index partitions there. Thread-safe.
+ */
 final class TableFile implements AutoCloseable {
     private static final String FILTER_BLOCK = "fullfilter.rocksdb.BuiltinBloomFilter";
     private static final String TOMBSTONE_BLOCK = "rocksdb.range_del";
+    private static final String INDEX_TYPE_PROPERTY = "rocksdb.block.based.table.index.type";
+    private static final byte[] FLAT_INDEX_TYPE = {0, 0, 0, 0};
+    private static final byte[] PARTITIONED_INDEX_TYPE = {2, 0, 0, 0};
     private static final Map<String, String> REQUIRED_PROPERTIES = Map.of(
-            "rocksdb.block.based.table.index.type", "\0\0\0\0",
             "rocksdb.block.based.table.prefix.filtering", "1",
             "rocksdb.block.based.table.whole.key.filtering", "1",
             "rocksdb.index.key.is.user.key", "\1",
@@ -37,7 +44,15 @@ final class TableFile implements AutoCloseable {
     private final int directDescriptor;
     private final Arena arena;
     private final Footer footer;
-    private final MemorySegment index;
+    private final MemorySegment topLevelIndex;
+    private final boolean isResident;
+    private final boolean isEmpty;
+    private final long summaryBytes;
+    private final long evictableBytes;
+    /** Where the index partitions are stored. Null unless the index has some. */
+    private final @Nullable BlockHandle partitionArea;
+
+    private final @Nullable MemorySegment residentPartitions;
     private final @Nullable KeyFilter filter;
     private final double firstIndexToken;
     private final double lastIndexToken;
@@ -48,8 +63,11 @@ final class TableFile implements AutoCloseable {
     /** The bytes of everything but the data blocks, as they were when their checksums matched. */
     private final Map<Long, MemorySegment> metadataByOffset = new HashMap<>();
 
-    TableFile(Path path) throws IOException {
+    private volatile boolean isUnopenable;
+
+    TableFile(Path path, boolean isResident) throws IOException {
         this.path = path;
+        this.isResident = isResident;
         channel = FileChannel.open(path);
         directDescriptor = DirectIo.openForReading(path);
         arena = Arena.ofShared();
@@ -57,16 +75,28 @@ final class TableFile implements AutoCloseable {
             long footerOffset = channel.size() - Footer.LENGTH;
             footer = Footer.decode(readMetadata(footerOffset, Footer.LENGTH), footerOffset);
             Map<String, byte[]> directory = decodeNames(readBlock(footer.directory(), temporaryArena));
-            checkProperties(decodeNames(readBlock(findBlock(directory, "rocksdb.properties"), temporaryArena)));
-            index = readBlock(findBlock(directory, "rocksdb.index"), arena);
-            filter = createIndexCursor().isEmpty()
-                    ? null
-                    : new KeyFilter(readBlock(findBlock(directory, FILTER_BLOCK), arena));
+            Map<String, byte[]> properties =
+                    decodeNames(readBlock(findBlock(directory, "rocksdb.properties"), temporaryArena));
+            checkProperties(properties);
+            topLevelIndex = readBlock(findBlock(directory, "rocksdb.index"), arena);
+            isEmpty = createTopLevelCursor().isEmpty();
             firstIndexToken = findIndexToken(Long.MIN_VALUE);
             lastIndexToken = findIndexToken(Long.MAX_VALUE);
             if (directory.containsKey(TOMBSTONE_BLOCK)) {
                 loadTombstones(readBlock(findBlock(directory, TOMBSTONE_BLOCK), temporaryArena));
             }
+            summaryBytes = topLevelIndex.byteSize()
+                    + metadataByOffset.values().stream()
+                            .filter(bytes -> bytes.address() != topLevelIndex.address())
+                            .mapToLong(MemorySegment::byteSize)
+                            .sum();
+
+            partitionArea = isPartitioned(properties) && !isEmpty ? findPartitionArea() : null;
+            BlockHandle filterBlock = isEmpty ? null : findBlock(directory, FILTER_BLOCK);
+            evictableBytes = (partitionArea == null ? 0L : partitionArea.length())
+                    + (filterBlock == null ? 0 : filterBlock.length());
+            filter = isResident && filterBlock != null ? new KeyFilter(readBlock(filterBlock, arena)) : null;
+            residentPartitions = isResident && partitionArea != null ? loadPartitions(partitionArea) : null;
         } catch (IOException e) {
             close();
             throw e;
@@ -98,9 +128,38 @@ final class TableFile implements AutoCloseable {
         }
     }
 
+    private static boolean isPartitioned(Map<String, byte[]> properties) throws IOException {
+        byte[] indexType = properties.get(INDEX_TYPE_PROPERTY);
+        if (!Arrays.equals(indexType, FLAT_INDEX_TYPE) && !Arrays.equals(indexType, PARTITIONED_INDEX_TYPE)) {
+            throw new UnreadableTableException("unsupported value of the property " + INDEX_TYPE_PROPERTY);
+        }
+        return Arrays.equals(indexType, PARTITIONED_INDEX_TYPE);
+    }
+
+    /** The partitions are consecutive, so they have the shape of one block. */
+    private BlockHandle findPartitionArea() throws IOException {
+        IndexCursor cursor = createTopLevelCursor();
+        cursor.advance();
+        long offset = cursor.getBlock().offset();
+        while (cursor.advance()) {}
+        return new BlockHandle(
+                offset,
+                Math.toIntExact(cursor.getBlock().offset() + cursor.getBlock().length() - offset));
+    }
+
+    /** Verifies each partition once. They are not compressed, so lookups use them in place. */
+    private MemorySegment loadPartitions(BlockHandle area) throws IOException {
+        MemorySegment bytes = readMetadata(area.offset(), area.getEndOffset() - area.offset());
+        for (IndexCursor cursor = createTopLevelCursor(); cursor.advance(); ) {
+            footer.unpackBlock(
+                    cursor.getBlock(), bytes.asSlice(cursor.getBlock().offset() - area.offset()), arena, 0);
+        }
+        return bytes;
+    }
+
     /** A key of the index can be shorter than a token. */
     private double findIndexToken(long nearToken) throws IOException {
-        IndexCursor cursor = createIndexCursor();
+        IndexCursor cursor = createTopLevelCursor();
         cursor.seek(Keys.getTokenStart(nearToken));
         return (double) Keys.getToken(Arrays.copyOf(cursor.getKey(), Keys.TOKEN_LENGTH));
     }
@@ -177,12 +236,59 @@ final class TableFile implements AutoCloseable {
         return filter;
     }
 
+    Path getPath() {
+        return path;
+    }
+
     Footer getFooter() {
         return footer;
     }
 
-    IndexCursor createIndexCursor() throws IOException {
-        return new IndexCursor(index);
+    /** Its entries are the partitions if the file has any, and otherwise the data blocks. */
+    IndexCursor createTopLevelCursor() throws IOException {
+        return new IndexCursor(topLevelIndex);
+    }
+
+    /** A cursor over the data blocks. It blocks on the disk unless {@link #isIndexInMemory}. */
+    BlockIndex createIndexCursor() throws IOException {
+        return partitionArea == null
+                ? createTopLevelCursor()
+                : new PartitionedIndexCursor(createTopLevelCursor(), this::loadPartition);
+    }
+
+    private MemorySegment loadPartition(BlockHandle partition) throws IOException {
+        if (residentPartitions != null) {
+            return residentPartitions.asSlice(
+                    partition.offset() - requireNonNull(partitionArea).offset(), partition.length());
+        }
+        try (Arena temporaryArena = Arena.ofConfined()) {
+            return copyPartition(
+                    partition,
+                    readBytes(partition.offset(), partition.getEndOffset() - partition.offset(), temporaryArena));
+        }
+    }
+
+    /** Verifies the partition with which {@code storedBytes} start, and returns its contents on the heap. */
+    MemorySegment copyPartition(BlockHandle partition, MemorySegment storedBytes) throws IOException {
+        return MemorySegment.ofArray(
+                footer.unpackBlock(partition, storedBytes, arena, 0).toArray(JAVA_BYTE));
+    }
+
+    boolean isIndexInMemory() {
+        return isResident || partitionArea == null;
+    }
+
+    boolean isResident() {
+        return isResident;
+    }
+
+    /** Whether an attempt to open the file again has failed, so that its residency cannot change. */
+    boolean isUnopenable() {
+        return isUnopenable;
+    }
+
+    void markUnopenable() {
+        isUnopenable = true;
     }
 
     /** The fraction of the index that precedes {@code token} if the file's tokens are evenly spread. */
@@ -192,12 +298,12 @@ final class TableFile implements AutoCloseable {
 
     /** See {@link KeyFilter#getFirstBit}. */
     int getFirstFilterBit(long hash) {
-        return filter == null ? 0 : filter.getFirstBit(hash);
+        return filter != null ? filter.getFirstBit(hash) : isEmpty ? 0 : 1;
     }
 
     /** Whether the file may have an entry for the key or the token with this {@linkplain RocksDbFunctions#hashKey hash}. */
     boolean mayContain(long hash) {
-        return filter != null && filter.mayContain(hash);
+        return filter != null ? filter.mayContain(hash) : !isEmpty;
     }
 
     boolean hasRangeTombstones() {
@@ -209,8 +315,23 @@ final class TableFile implements AutoCloseable {
         return tombstone != null && Keys.ORDER.compare(key, tombstone.getValue()) < 0;
     }
 
+    /** Whether a range tombstone covers a key from {@code start} to the exclusive {@code end}. */
+    boolean hasRangeTombstoneWithin(byte[] start, byte[] end) {
+        Map.Entry<byte[], byte[]> tombstone = tombstoneEnds.lowerEntry(end);
+        return tombstone != null && Keys.ORDER.compare(start, tombstone.getValue()) < 0;
+    }
+
+    long getSummaryBytes() {
+        return summaryBytes;
+    }
+
+    /** The memory that the file takes beyond its summary when it is resident. */
+    long getEvictableBytes() {
+        return evictableBytes;
+    }
+
     long getMemoryBytes() {
-        return index.byteSize() + (filter == null ? 0 : filter.getSizeBytes());
+        return summaryBytes + (isResident ? evictableBytes : 0);
     }
 
     @Override

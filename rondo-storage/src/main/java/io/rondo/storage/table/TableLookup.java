@@ -1,5 +1,7 @@
 package io.rondo.storage.table;
 
+import static java.util.Objects.requireNonNull;
+
 import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Row;
 import io.rondo.protocol.row.Span;
@@ -10,13 +12,15 @@ import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The read of a span within one token. It plans disk reads from memory, and merges their results. A single key is read from one file
  * after another, until one has it. An interval is read from all files that have its token at once, and is shortened to the part
- * that one read of each covers.
+ * that one read of each covers. A file that is not resident costs a read of its index first.
  *
  * <p>After an {@link IOException}, RocksDB must read the span.
  */
@@ -58,18 +62,37 @@ public final class TableLookup implements AutoCloseable {
 
     /** Call once every planned read has had its {@link #addResult}. */
     void planReads() throws IOException {
+        List<BlockRead> finishedReads = plannedReads;
         plannedReads = new ArrayList<>();
+        for (BlockRead read : finishedReads) {
+            Map<BlockHandle, MemorySegment> partitions = read.partitions();
+            if (partitions != null) {
+                BlockIndex index = new PartitionedIndexCursor(
+                        read.file().createTopLevelCursor(), partition -> requireNonNull(partitions.get(partition)));
+                planRead(read.fileIndex(), index, null);
+            }
+        }
         for (; nextFileIndex < files.size() && needsOlderFile(); nextFileIndex++) {
             TableFile file = files.get(nextFileIndex);
-            if (file.mayContain(filterHash)) {
-                IndexCursor index = file.createIndexCursor();
-                double fraction = file.estimateIndexFraction(span.getFirstToken());
-                List<BlockHandle> blocks =
-                        span.isReversed() ? findBlocksBackward(index, fraction) : findBlocksForward(index, fraction);
-                if (!blocks.isEmpty()) {
-                    plannedReads.add(new BlockRead(file, nextFileIndex, blocks));
-                }
+            if (!file.mayContain(filterHash)) {
+                continue;
             }
+            if (file.isIndexInMemory()) {
+                planRead(nextFileIndex, file.createIndexCursor(), null);
+            } else {
+                planRead(nextFileIndex, file.createTopLevelCursor(), new HashMap<>());
+            }
+        }
+    }
+
+    private void planRead(int fileIndex, BlockIndex index, @Nullable Map<BlockHandle, MemorySegment> partitions)
+            throws IOException {
+        TableFile file = files.get(fileIndex);
+        double fraction = file.estimateIndexFraction(span.getFirstToken());
+        List<BlockHandle> blocks =
+                span.isReversed() ? findBlocksBackward(index, fraction) : findBlocksForward(index, fraction);
+        if (!blocks.isEmpty()) {
+            plannedReads.add(new BlockRead(file, fileIndex, blocks, partitions));
         }
     }
 
@@ -77,7 +100,7 @@ public final class TableLookup implements AutoCloseable {
         return span.end() != null || (versions.isEmpty() && plannedReads.isEmpty());
     }
 
-    private List<BlockHandle> findBlocksForward(IndexCursor index, double fraction) {
+    private List<BlockHandle> findBlocksForward(BlockIndex index, double fraction) throws IOException {
         List<BlockHandle> blocks = new ArrayList<>(2);
         byte[] lastKey = getLastKey();
         for (boolean hasBlock = index.seekNear(start, fraction); hasBlock; hasBlock = index.advance()) {
@@ -94,7 +117,7 @@ public final class TableLookup implements AutoCloseable {
         return blocks;
     }
 
-    private List<BlockHandle> findBlocksBackward(IndexCursor index, double fraction) {
+    private List<BlockHandle> findBlocksBackward(BlockIndex index, double fraction) throws IOException {
         List<BlockHandle> blocks = new ArrayList<>(2);
         index.seekNear(getLastKey(), fraction);
         blocks.add(index.getBlock());
@@ -139,6 +162,11 @@ public final class TableLookup implements AutoCloseable {
 
     /** The rows before the {@linkplain #getRemainder remainder}, in the direction of the span and regardless of its limits. */
     public List<Row> getRows() throws IOException {
+        if (isShortened) {
+            // A file whose index came from the disk may have shortened the interval after the others were decoded.
+            versions.removeIf(version ->
+                    Keys.ORDER.compare(version.key(), start) < 0 || Keys.ORDER.compare(version.key(), end) >= 0);
+        }
         versions.sort(TableLookup::compareVersions);
         checkRangeTombstones();
         List<Row> rows = new ArrayList<>(versions.size());

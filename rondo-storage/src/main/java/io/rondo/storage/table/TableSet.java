@@ -3,6 +3,7 @@ package io.rondo.storage.table;
 import io.rondo.protocol.row.Keys;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
@@ -15,7 +16,11 @@ final class TableSet {
             String name,
             byte[] smallestKey,
             byte[] largestKey,
-            @Nullable TableFile file) {}
+            @Nullable TableFile file) {
+        Member withFile(@Nullable TableFile otherFile) {
+            return new Member(name, smallestKey, largestKey, otherFile);
+        }
+    }
 
     /** From the newest: each file of level 0 alone, and then each other level in key order. */
     private final List<List<Member>> sortedRuns;
@@ -86,6 +91,15 @@ final class TableSet {
             }
         }
         return low;
+    }
+
+    /** The same files, of which some have been opened again. */
+    List<List<Member>> replaceFiles(Map<TableFile, TableFile> replacements) {
+        return sortedRuns.stream()
+                .map(run -> run.stream()
+                        .map(member -> member.withFile(replacements.getOrDefault(member.file(), member.file())))
+                        .toList())
+                .toList();
     }
 
     Stream<Member> streamMembers() {

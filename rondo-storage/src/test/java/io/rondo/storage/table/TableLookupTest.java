@@ -28,11 +28,12 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.CompressionType;
 import org.rocksdb.FlushOptions;
+import org.rocksdb.IndexType;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -43,7 +44,7 @@ class TableLookupTest {
     private Path directory;
 
     private final NavigableMap<byte[], byte[]> expectedRows = new TreeMap<>(Keys.ORDER);
-    private final TableCatalog catalog = new TableCatalog(Runnable::run);
+    private TableCatalog catalog = new TableCatalog(Runnable::run, Long.MAX_VALUE);
     private final SplittableRandom random = new SplittableRandom(1);
     private BloomFilter filter;
     private Options options;
@@ -63,8 +64,17 @@ class TableLookupTest {
     }
 
     private void openDatabase(int indexRestartInterval) throws RocksDBException {
-        options.setTableFormatConfig(
-                new BlockBasedTableConfig().setFilterPolicy(filter).setIndexBlockRestartInterval(indexRestartInterval));
+        openDatabase(indexRestartInterval, IndexType.kTwoLevelIndexSearch);
+    }
+
+    /** The partitions are small, so that many lookups need several. */
+    private void openDatabase(int indexRestartInterval, IndexType indexType) throws RocksDBException {
+        options.setTableFormatConfig(new BlockBasedTableConfig()
+                .setFilterPolicy(filter)
+                .setIndexBlockRestartInterval(indexRestartInterval)
+                .setIndexType(indexType)
+                .setEnableIndexCompression(indexType == IndexType.kBinarySearch)
+                .setMetadataBlockSize(100));
         database = RocksDB.open(options, directory.toString());
     }
 
@@ -78,11 +88,20 @@ class TableLookupTest {
         filter.close();
     }
 
-    /** Releases up to 0.4.0 wrote an interval of 1. */
+    /** Releases up to 0.4.0 wrote an interval of 1, and those up to 0.6.0 a flat index. */
     @ParameterizedTest
-    @ValueSource(ints = {1, 8})
-    void lookupsMatchTheModelAcrossLevels(int indexRestartInterval) throws Exception {
-        openDatabase(indexRestartInterval);
+    @CsvSource({
+        "1, kBinarySearch, 1000000000",
+        "8, kBinarySearch, 1000000000",
+        "8, kBinarySearch, 0",
+        "8, kTwoLevelIndexSearch, 1000000000",
+        "8, kTwoLevelIndexSearch, 20000",
+        "8, kTwoLevelIndexSearch, 0"
+    })
+    void lookupsMatchTheModelAcrossLevels(int indexRestartInterval, IndexType indexType, long budgetBytes)
+            throws Exception {
+        catalog = new TableCatalog(Runnable::run, budgetBytes);
+        openDatabase(indexRestartInterval, indexType);
         for (int round = 0; round < 8; round++) {
             for (int index = 0; index < 3000; index++) {
                 byte[] key = createRandomKey(createRandomToken());
@@ -118,6 +137,42 @@ class TableLookupTest {
             absentKeyReadCount += catalog.isCertainlyAbsent(createKey(token, 1000)) ? 0 : 1;
         }
         assertThat(absentKeyReadCount).isLessThan(30);
+    }
+
+    @Test
+    void newestFilesStayResidentWithinTheBudget() throws Exception {
+        long budgetBytes = 55_000;
+        catalog = new TableCatalog(Runnable::run, budgetBytes);
+        openDatabase(8);
+        for (int fileIndex = 0; fileIndex < 4; fileIndex++) {
+            writeTokens(500);
+            assertThat(catalog.getMemoryBytes()).isLessThanOrEqualTo(budgetBytes);
+        }
+
+        try (TableLookup lookup = catalog.startLookup(createTokenSpan(7), DirectReader.TARGET_READ_BYTES)) {
+            assertThat(lookup.getPlannedReads())
+                    .extracting(read -> read.file().isResident())
+                    .containsExactly(true, true, false, false);
+        }
+        assertLookupsMatch(createTokenSpan(7));
+    }
+
+    @Test
+    void firstRefreshReadsOnlySummariesAndServesLookups() throws Exception {
+        openDatabase(8);
+        writeTokens(500);
+        long residentBytes = catalog.getMemoryBytes();
+        catalog.close();
+        Queue<Runnable> tasks = new ArrayDeque<>();
+        catalog = new TableCatalog(tasks::add, Long.MAX_VALUE);
+        catalog.refresh(database);
+
+        assertThat(catalog.getMemoryBytes()).isLessThan(residentBytes / 5);
+        assertLookupsMatch(createTokenSpan(7));
+        while (!tasks.isEmpty()) {
+            tasks.remove().run();
+        }
+        assertThat(catalog.getMemoryBytes()).isEqualTo(residentBytes);
     }
 
     @Test
@@ -179,9 +234,11 @@ class TableLookupTest {
         assertThat(failureCount).isGreaterThan(bytes.length / 97);
     }
 
-    @Test
-    void directReaderFinishesMoreLookupsThanItHasBuffers() throws Exception {
+    @ParameterizedTest
+    @CsvSource({"0", "1000000000"})
+    void directReaderFinishesMoreLookupsThanItHasBuffers(long budgetBytes) throws Exception {
         assumeTrue(DirectIo.isSupported(directory));
+        catalog = new TableCatalog(Runnable::run, budgetBytes);
         openDatabase(8);
         putRow(createKey(1000, 0), 100_000);
         flushRows();
