@@ -6,10 +6,10 @@ import io.rondo.protocol.message.CatchUpChunk;
 import io.rondo.protocol.message.CatchUpRefusal;
 import io.rondo.protocol.message.CatchUpRequest;
 import io.rondo.protocol.message.CatchUpRequest.RowRequest;
-import io.rondo.protocol.message.CopyPriority;
 import io.rondo.protocol.message.RowDigests;
 import io.rondo.protocol.ring.Ring;
 import io.rondo.protocol.row.Page;
+import io.rondo.protocol.row.RowBlocks;
 import io.rondo.protocol.row.Span;
 import io.rondo.protocol.row.Write;
 import io.rondo.protocol.runtime.Address;
@@ -22,7 +22,6 @@ import io.rondo.protocol.state.ReplicaState;
 import io.rondo.protocol.txn.Bound;
 import io.rondo.protocol.txn.TokenDependencies;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -45,7 +44,20 @@ public final class CatchUpSource {
 
     private record SessionKey(Address receiver, long sessionId) {}
 
-    private record Difference(List<Write.Put> rows, CatchUpChunk.@Nullable Comparison comparison, long comparedBytes) {}
+    /** Blocks cost the event loop only their copying, so a chunk has this many times as many bytes of them as of rows. */
+    private static final int BLOCK_BYTES_PER_ROW_BYTE = 4;
+
+    private record Difference(
+            List<Write.Put> rows,
+            CatchUpChunk.@Nullable Comparison comparison,
+            @Nullable RowBlocks blocks,
+            long comparedBytes) {
+        static final Difference NONE = new Difference(List.of(), null, null, 0);
+
+        long countCopiedBytes() {
+            return blocks == null ? Write.countBytes(rows) : blocks.countBytes();
+        }
+    }
 
     private final Identity self;
     private final Settings settings;
@@ -137,8 +149,6 @@ public final class CatchUpSource {
         final LongConsumer applyListener = unsent::add;
         /** Its timer is unused, because the receiver repeats its request. */
         final Retransmitter.Retry chunkRetry = retransmitter.createRetry(() -> {});
-        /** The cursor for a receiver of version 4, which keeps none. */
-        byte[] nextRowKey;
 
         @Nullable
         CatchUpChunk lastChunk;
@@ -158,7 +168,6 @@ public final class CatchUpSource {
             this.range = range;
             this.copyCount = range.getCopyCount();
             this.isSnapshot = fromMicros < range.getHistory().getFloorMicros();
-            this.nextRowKey = ring.getRanges().getStartKey(range.getIndex());
             if (!isSnapshot) {
                 unsent.addAll(range.getHistory().getPositionsFrom(fromMicros));
             } else if (ring.getFeatureLevel().supportsRelease07()) {
@@ -205,7 +214,10 @@ public final class CatchUpSource {
 
         /** If the chunk takes every unsent outcome and no rows remain, the copy ends with the range's state at this instant. */
         private void readChunk(CatchUpRequest request) {
-            RowRequest rowRequest = getRowRequest(request);
+            // The first chunk of a snapshot tells the receiver to start at the first key.
+            RowRequest rowRequest = isSnapshot && request.chunkIndex() == 0
+                    ? new RowRequest(request.rowRequest().priority(), true, null)
+                    : request.rowRequest();
             int unsentCount = unsent.size();
             updateChunkScale();
             Bound watermark = range.getWatermark();
@@ -222,35 +234,29 @@ public final class CatchUpSource {
                     range.removeApplyListener(applyListener);
                     unsent.clear();
                 }
-                compareRows(rowRequest.digests(), difference -> {
-                    long cost = loadMonitor
-                            .getLoad()
-                            .getCost(Write.countBytes(difference.rows()), difference.comparedBytes());
-                    long delayMicros =
-                            streamingBudget.outbound().reserve(cost, rowRequest.priority(), scheduler.getNowMicros());
-                    CatchUpChunk.Status status = request.rowRequest() == null
-                            ? null
-                            : new CatchUpChunk.Status(
-                                    hasMoreOutcomes,
-                                    range.getAppliedBoundMicros(),
-                                    delayMicros,
-                                    difference.comparison(),
-                                    changedTokens);
+                readDifference(rowRequest.digests(), difference -> {
+                    long cost =
+                            loadMonitor.getLoad().getCost(difference.countCopiedBytes(), difference.comparedBytes());
+                    CatchUpChunk.Status status = new CatchUpChunk.Status(
+                            hasMoreOutcomes,
+                            range.getAppliedBoundMicros(),
+                            streamingBudget.outbound().reserve(cost, rowRequest.priority(), scheduler.getNowMicros()),
+                            difference.comparison(),
+                            difference.blocks(),
+                            changedTokens);
                     changedTokens = null;
-                    sendChunk(
-                            new CatchUpChunk(
-                                    key.sessionId(),
-                                    copyId,
-                                    request.chunkIndex(),
-                                    isSnapshot,
-                                    watermark,
-                                    applied,
-                                    difference.rows(),
-                                    isLast,
-                                    complete,
-                                    drainedEpoch,
-                                    status),
-                            delayMicros);
+                    sendChunk(new CatchUpChunk(
+                            key.sessionId(),
+                            copyId,
+                            request.chunkIndex(),
+                            isSnapshot,
+                            watermark,
+                            applied,
+                            difference.rows(),
+                            isLast,
+                            complete,
+                            drainedEpoch,
+                            status));
                 });
             });
         }
@@ -266,41 +272,34 @@ public final class CatchUpSource {
             lastReadMicros = nowMicros;
         }
 
-        private RowRequest getRowRequest(CatchUpRequest request) {
-            RowRequest rowRequest = request.rowRequest();
-            if (rowRequest == null) {
-                byte[] endKey = ring.getRanges().getEndKey(range.getIndex());
-                boolean needsRows = isSnapshot && !Arrays.equals(nextRowKey, endKey);
-                return new RowRequest(
-                        CopyPriority.REPAIR,
-                        needsRows,
-                        needsRows ? new RowDigests(nextRowKey, endKey, 0, List.of(), null) : null);
-            }
-            // The first chunk of a snapshot tells the receiver to start at the first key.
-            return isSnapshot && request.chunkIndex() == 0
-                    ? new RowRequest(rowRequest.priority(), true, null)
-                    : rowRequest;
+        private void sendChunk(CatchUpChunk chunk) {
+            lastChunk = chunk;
+            chunkRetry.markSent();
+            outbox.send(key.receiver(), chunk);
         }
 
-        /** A receiver of version 4 cannot be asked to wait, so its chunk does, for less than its timeout. */
-        private void sendChunk(CatchUpChunk chunk, long delayMicros) {
-            Runnable task = () -> {
-                lastChunk = chunk;
-                chunkRetry.markSent();
-                outbox.send(key.receiver(), chunk);
-            };
-            if (chunk.status() == null) {
-                scheduler.schedule(Math.min(delayMicros, settings.requestTimeoutMicros() / 2), task);
-            } else {
-                task.run();
-            }
-        }
-
-        private void compareRows(@Nullable RowDigests digests, Consumer<Difference> consumer) {
+        private void readDifference(@Nullable RowDigests digests, Consumer<Difference> consumer) {
             if (digests == null) {
-                consumer.accept(new Difference(List.of(), null, 0));
-                return;
+                consumer.accept(Difference.NONE);
+            } else if (digests.acceptsBlocks() && range.isCurrent()) {
+                readBlocks(digests, consumer);
+            } else {
+                compareRows(digests, consumer);
             }
+        }
+
+        private void readBlocks(RowDigests digests, Consumer<Difference> consumer) {
+            int targetBytes = BLOCK_BYTES_PER_ROW_BYTE * settings.chunkBytes();
+            state.readBlocks(range, digests.startKey(), digests.endKey(), targetBytes, blocks -> {
+                if (blocks != null) {
+                    consumer.accept(new Difference(List.of(), null, blocks, 0));
+                } else {
+                    compareRows(digests, consumer);
+                }
+            });
+        }
+
+        private void compareRows(RowDigests digests, Consumer<Difference> consumer) {
             // The digests describe a chunk of rows, and the interval may have grown.
             int byteLimit = settings.chunkBytes() * (digests.segments().isEmpty() ? 1 : 2);
             List<Span> spans =
@@ -311,13 +310,13 @@ public final class CatchUpSource {
                     return;
                 }
                 Page page = ComparedRows.joinPages(pages);
-                nextRowKey = page.getEndKey(digests.endKey());
                 BitSet equalIndexes = Segments.findEqualSegments(page.rows(), digests);
                 List<Write.Put> rows = Segments.excludeSegments(page.rows(), digests, equalIndexes).stream()
                         .map(row -> new Write.Put(row.key(), row.value()))
                         .toList();
-                consumer.accept(
-                        new Difference(rows, new CatchUpChunk.Comparison(nextRowKey, equalIndexes), page.byteCount()));
+                CatchUpChunk.Comparison comparison =
+                        new CatchUpChunk.Comparison(page.getEndKey(digests.endKey()), equalIndexes);
+                consumer.accept(new Difference(rows, comparison, null, page.byteCount()));
             });
         }
     }

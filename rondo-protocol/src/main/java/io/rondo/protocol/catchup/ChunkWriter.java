@@ -8,6 +8,7 @@ import io.rondo.protocol.host.RowStore;
 import io.rondo.protocol.message.AppliedOutcomes;
 import io.rondo.protocol.message.CatchUpChunk;
 import io.rondo.protocol.message.Outcome;
+import io.rondo.protocol.row.RowBlocks;
 import io.rondo.protocol.row.Write;
 import io.rondo.protocol.runtime.Address;
 import io.rondo.protocol.runtime.Identity;
@@ -18,6 +19,7 @@ import io.rondo.protocol.txn.TokenOutcome;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +41,7 @@ final class ChunkWriter {
     private final ReplicaState state;
     private final RangeState range;
     private final BooleanSupplier continuationCheck;
+    private final LongPredicate isCopiedLater;
     private final List<AppliedOutcomes> deferredOutcomes = new ArrayList<>();
     private long deferredBytes;
 
@@ -47,7 +50,10 @@ final class ChunkWriter {
     /** Null unless an append to {@code file} is in progress. */
     private @Nullable Runnable afterAppend;
 
-    /** @param continuationCheck asked after every wait; if it returns false, the copy has ended */
+    /**
+     * @param continuationCheck asked after every wait; if it returns false, the copy has ended
+     * @param isCopiedLater whether the copy has yet to request all rows of a token
+     */
     ChunkWriter(
             Identity self,
             Settings settings,
@@ -56,7 +62,8 @@ final class ChunkWriter {
             RowStore rowStore,
             ReplicaState state,
             RangeState range,
-            BooleanSupplier continuationCheck) {
+            BooleanSupplier continuationCheck,
+            LongPredicate isCopiedLater) {
         this.self = self;
         this.settings = settings;
         this.outbox = outbox;
@@ -65,6 +72,11 @@ final class ChunkWriter {
         this.state = state;
         this.range = range;
         this.continuationCheck = continuationCheck;
+        this.isCopiedLater = isCopiedLater;
+    }
+
+    boolean hasOpenFile() {
+        return file != null;
     }
 
     /** Calls {@code onStored}, perhaps at once, when the next chunk may follow. The last chunk has no rows, and closes the file. */
@@ -78,7 +90,7 @@ final class ChunkWriter {
             state.getCopyWriter().copyRows(changes.puts());
             onStored.run();
         } else {
-            appendRows(changes.puts(), chunk.isLast(), onStored);
+            appendRows(changes.puts(), chunk.status().blocks(), chunk.isLast(), onStored);
         }
     }
 
@@ -110,7 +122,7 @@ final class ChunkWriter {
 
     /** A client of this node may still wait for the results, which the other replicas have evicted. */
     private void storeApplied(AppliedOutcomes applied) {
-        state.getCopyWriter().copyApplied(range, applied);
+        state.getCopyWriter().copyApplied(range, applied, isCopiedLater);
         applied.unreplicated().forEach(outbox::deliverLocally);
         for (Outcome outcome : applied.toMessages()) {
             if (outcome.id().getNodeId() == self.getNodeId()
@@ -120,19 +132,21 @@ final class ChunkWriter {
         }
     }
 
-    private void appendRows(List<Write.Put> rows, boolean isLast, Runnable onStored) {
+    private void appendRows(List<Write.Put> rows, @Nullable RowBlocks blocks, boolean isLast, Runnable onStored) {
         if (file == null) {
             file = rowStore.createFile();
             fileBytes = 0;
         }
         RowFile openFile = file;
-        fileBytes += Write.countBytes(rows);
+        fileBytes += blocks == null ? Write.countBytes(rows) : blocks.countBytes();
         long chunkBytes = settings.chunkBytes();
         boolean isFull =
                 fileBytes >= MAX_CHUNKS_PER_FILE * chunkBytes || deferredBytes >= MAX_DEFERRED_CHUNKS * chunkBytes;
         runAfterAppend(() -> {
-            if (!rows.isEmpty()) {
-                startAppend(openFile, rows);
+            if (blocks != null) {
+                openFile.appendBlocks(blocks, startAppend(openFile));
+            } else if (!rows.isEmpty()) {
+                openFile.append(rows, startAppend(openFile));
             }
             if (isFull || isLast) {
                 runAfterAppend(() -> ingestFile(openFile, onStored));
@@ -142,16 +156,16 @@ final class ChunkWriter {
         });
     }
 
-    /** The append overlaps the request for the next chunk. */
-    private void startAppend(RowFile openFile, List<Write.Put> rows) {
+    /** Returns the callback of an append, which overlaps the request for the next chunk. */
+    private Runnable startAppend(RowFile openFile) {
         afterAppend = () -> {};
-        openFile.append(rows, guard(() -> {
+        return guard(() -> {
             Runnable nextStep = afterAppend;
             if (openFile.equals(file) && nextStep != null) {
                 afterAppend = null;
                 nextStep.run();
             }
-        }));
+        });
     }
 
     private void runAfterAppend(Runnable step) {

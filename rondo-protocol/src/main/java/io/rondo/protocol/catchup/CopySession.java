@@ -11,7 +11,6 @@ import io.rondo.protocol.message.CopyPriority;
 import io.rondo.protocol.message.RowDigests;
 import io.rondo.protocol.ring.Ring;
 import io.rondo.protocol.ring.Shards;
-import io.rondo.protocol.row.Write;
 import io.rondo.protocol.runtime.FailureDetector;
 import io.rondo.protocol.runtime.Identity;
 import io.rondo.protocol.runtime.Outbox;
@@ -109,7 +108,7 @@ final class CopySession {
         } else if (cursor != null && !cursor.isLoaded()) {
             cursor.loadRows(this::requestNextChunk);
         } else {
-            sendRequest(cursor == null ? null : cursor.createDigests());
+            sendRequest(cursor == null ? null : cursor.createDigests(copy.hasOpenFile()));
         }
     }
 
@@ -159,12 +158,11 @@ final class CopySession {
     private void reserveRate(CatchUpChunk chunk, RowCursor.Changes changes) {
         CatchUpChunk.Status status = chunk.status();
         long nowMicros = scheduler.getNowMicros();
-        long copiedBytes = Write.countBytes(chunk.rows());
+        long copiedBytes = chunk.countCopiedBytes();
         long cost = owner.loadMonitor.getLoad().getCost(copiedBytes, changes.comparedBytes());
         long delayMicros = streamingBudget.inbound().reserve(cost, getPriority(), nowMicros);
-        rowsDueMicros =
-                Math.max(rowsDueMicros, nowMicros + Math.max(delayMicros, status == null ? 0 : status.delayMicros()));
-        hasMoreOutcomes = status != null && status.hasMoreOutcomes();
+        rowsDueMicros = Math.max(rowsDueMicros, nowMicros + Math.max(delayMicros, status.delayMicros()));
+        hasMoreOutcomes = status.hasMoreOutcomes();
         observer.onEvent(Event.SNAPSHOT_BYTES, Math.toIntExact(copiedBytes));
         observer.onEvent(Event.SNAPSHOT_COMPARED_BYTES, Math.toIntExact(changes.comparedBytes()));
     }

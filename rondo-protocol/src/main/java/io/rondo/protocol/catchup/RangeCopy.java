@@ -8,6 +8,7 @@ import io.rondo.protocol.host.Observer;
 import io.rondo.protocol.host.RowStore;
 import io.rondo.protocol.message.CatchUpChunk;
 import io.rondo.protocol.message.CatchUpRequest;
+import io.rondo.protocol.message.CopyPriority;
 import io.rondo.protocol.message.RowDigests;
 import io.rondo.protocol.ring.Ring;
 import io.rondo.protocol.runtime.Identity;
@@ -67,7 +68,8 @@ final class RangeCopy {
         this.state = state;
         this.range = range;
         this.lossEpoch = ring.getLossEpoch(range.getIndex());
-        this.writer = new ChunkWriter(self, settings, outbox, observer, rowStore, state, range, this::isValid);
+        this.writer = new ChunkWriter(
+                self, settings, outbox, observer, rowStore, state, range, this::isValid, this::isCopiedLater);
     }
 
     /** False once the range has been dropped or forced. */
@@ -80,7 +82,11 @@ final class RangeCopy {
         return cursor == null || cursor.isAtEnd() ? null : cursor;
     }
 
-    /** The first request of a session, without its {@code rowRequest}. */
+    boolean hasOpenFile() {
+        return writer.hasOpenFile();
+    }
+
+    /** The first request of a session, with a placeholder as its {@code rowRequest}. */
     CatchUpRequest prepareSession() {
         // Copied rows can be ahead of the frontiers that are reported for exceptions.
         if (range.getWatermark().hasExceptions()) {
@@ -100,7 +106,7 @@ final class RangeCopy {
                         .map(token -> new TokenDependencies(
                                 token, new Dependencies(state.getFrontier(range, token), List.of())))
                         .toList(),
-                null);
+                new CatchUpRequest.RowRequest(CopyPriority.MOVE, false, null));
     }
 
     /** Records {@code chunk}, the answer to {@code digests}, and returns the rows that {@link #storeChunk} must store with it. */
@@ -109,15 +115,16 @@ final class RangeCopy {
         if (chunk.chunkIndex() == 0) {
             start(chunk);
         }
-        if (status != null) {
-            sourceBoundMicros = Math.max(sourceBoundMicros, status.appliedBoundMicros());
-            resumeMicros =
-                    status.hasMoreOutcomes() ? resumeMicros : chunk.complete().getLowestMicros();
-            if (status.comparison() != null) {
-                return requireNonNull(cursor).advance(requireNonNull(digests), status.comparison(), chunk.rows());
-            }
+        sourceBoundMicros = Math.max(sourceBoundMicros, status.appliedBoundMicros());
+        resumeMicros =
+                status.hasMoreOutcomes() ? resumeMicros : chunk.complete().getLowestMicros();
+        if (status.comparison() != null) {
+            return requireNonNull(cursor).advance(requireNonNull(digests), status.comparison(), chunk.rows());
         }
-        return new RowCursor.Changes(chunk.rows(), List.of(), 0);
+        if (status.blocks() != null) {
+            requireNonNull(cursor).skipTo(status.blocks().endKey());
+        }
+        return new RowCursor.Changes(List.of(), List.of(), 0);
     }
 
     /** Calls {@code onStored}, perhaps at once, when the next chunk may follow. */
@@ -135,6 +142,10 @@ final class RangeCopy {
         writer.discardUnwritten();
     }
 
+    private boolean isCopiedLater(long token) {
+        return cursor != null && cursor.coversWholeToken(token);
+    }
+
     private void start(CatchUpChunk firstChunk) {
         if (!firstChunk.isSnapshot()) {
             state.getCopyWriter().startCopy(range);
@@ -144,19 +155,18 @@ final class RangeCopy {
             return;
         }
         discardProgress();
-        CatchUpChunk.Status status = firstChunk.status();
         // After an interrupted snapshot, the rows of unchanged tokens can be outdated too.
-        long[] changedTokens = status != null && range.hasRows() && !isDeletionOnly ? status.changedTokens() : null;
+        long[] changedTokens =
+                range.hasRows() && !isDeletionOnly ? firstChunk.status().changedTokens() : null;
         if (changedTokens != null) {
             observer.countEvent(Event.SNAPSHOT_OF_CHANGED_TOKENS);
         }
-        boolean canCompare = status != null;
         if (isDeletionOnly) {
             state.getCopyWriter().startCopy(range);
         } else {
-            state.getCopyWriter().startSnapshot(range, canCompare);
+            state.getCopyWriter().startSnapshot(range);
         }
-        cursor = canCompare ? new RowCursor(settings, ring, rowStore, random, state, range, changedTokens) : null;
+        cursor = new RowCursor(settings, ring, rowStore, random, state, range, changedTokens);
         resumeMicros = firstChunk.watermark().getLowestMicros();
     }
 }

@@ -36,6 +36,7 @@ final class RowCursor {
     private final ReplicaState state;
     private final RangeState range;
     private final byte[] endKey;
+    private final boolean mayRequestBlocks;
     private byte[] nextKey;
 
     /** The sorted tokens whose rows can differ from the source's, or null for all. */
@@ -63,6 +64,7 @@ final class RowCursor {
         this.state = state;
         this.range = range;
         this.endKey = ring.getRanges().getEndKey(range.getIndex());
+        this.mayRequestBlocks = ring.getFeatureLevel().supportsRelease07();
         this.nextKey = ring.getRanges().getStartKey(range.getIndex());
         this.loadedEndKey = nextKey;
     }
@@ -105,11 +107,28 @@ final class RowCursor {
         }
     }
 
-    RowDigests createDigests() {
+    /** Whether all rows of {@code token} have yet to be compared. */
+    boolean coversWholeToken(long token) {
+        return changedTokens == null && Keys.ORDER.compare(nextKey, Keys.getTokenStart(token)) <= 0;
+    }
+
+    /** Blocks are requested only for a file that is open, so that small ranges need none. */
+    RowDigests createDigests(boolean hasOpenFile) {
+        boolean acceptsBlocks = hasOpenFile && loadedRows.isEmpty() && loadedTokens == null && mayRequestBlocks;
         long salt = random.nextLong();
         int maxSegmentBytes = settings.chunkBytes() / SEGMENTS_PER_CHUNK;
         return new RowDigests(
-                nextKey, loadedEndKey, salt, Segments.createSegments(loadedRows, salt, maxSegmentBytes), loadedTokens);
+                nextKey,
+                loadedEndKey,
+                salt,
+                Segments.createSegments(loadedRows, salt, maxSegmentBytes),
+                loadedTokens,
+                acceptsBlocks);
+    }
+
+    /** Moves past an interval in which this replica has no rows. */
+    void skipTo(byte[] key) {
+        nextKey = key;
     }
 
     /** Moves past the interval in which a source has compared {@code digests}. */
@@ -153,7 +172,7 @@ final class RowCursor {
     /** A {@linkplain RangeCopy#isDeletionOnly deletion-only} copy leaves the rows complete until its first deletion. */
     private void markRowsIncomplete() {
         if (range.hasRows()) {
-            state.getCopyWriter().startSnapshot(range, true);
+            state.getCopyWriter().startSnapshot(range);
         }
     }
 }

@@ -1,5 +1,6 @@
 package io.rondo.protocol.host;
 
+import io.rondo.protocol.row.RowBlocks;
 import io.rondo.protocol.row.Write;
 import java.util.List;
 import java.util.function.LongConsumer;
@@ -11,6 +12,9 @@ import java.util.function.LongConsumer;
 public interface RowFile {
     /** Adds at least one row. All keys of a file ascend. */
     void append(List<Write.Put> rows, Runnable onWritten);
+
+    /** Adds the rows of {@code blocks}, of which there may be none, to a file that has rows. */
+    void appendBlocks(RowBlocks blocks, Runnable onWritten);
 
     void finish(Runnable onFinished);
 

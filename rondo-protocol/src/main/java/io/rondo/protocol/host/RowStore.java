@@ -3,6 +3,7 @@ package io.rondo.protocol.host;
 import io.rondo.protocol.api.DiskPressure;
 import io.rondo.protocol.row.KeyIntervals;
 import io.rondo.protocol.row.Page;
+import io.rondo.protocol.row.RowBlocks;
 import io.rondo.protocol.row.Span;
 import io.rondo.protocol.row.Write;
 import java.util.List;
@@ -71,6 +72,15 @@ public interface RowStore {
      * damaged, or if the store cannot take a snapshot now.
      */
     void openSnapshot(Span interval, Consumer<@Nullable RowSnapshot> callback);
+
+    /**
+     * Reads about {@code targetBytes} of the rows from {@code start}, at the instant of the callback, for another node's
+     * {@link RowFile#appendBlocks}. The result ends after {@code start}, and at most at {@code end}. It is null if only {@link #read} can
+     * supply these rows now.
+     */
+    default void readBlocks(byte[] start, byte[] end, int targetBytes, Consumer<@Nullable RowBlocks> callback) {
+        callback.accept(null);
+    }
 
     RowFile createFile();
 

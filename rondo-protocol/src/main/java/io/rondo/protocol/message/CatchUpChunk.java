@@ -4,6 +4,7 @@ import io.rondo.protocol.bytes.ByteReader;
 import io.rondo.protocol.bytes.ByteWriter;
 import io.rondo.protocol.codec.RowCodec;
 import io.rondo.protocol.codec.TxnCodec;
+import io.rondo.protocol.row.RowBlocks;
 import io.rondo.protocol.row.Write;
 import io.rondo.protocol.txn.Bound;
 import java.util.BitSet;
@@ -18,7 +19,6 @@ import org.jspecify.annotations.Nullable;
  * @param applied the next outcomes that the source has applied
  * @param rows read after {@code applied}
  * @param complete the source's value at that instant, like {@code drainedEpoch}
- * @param status null in version 4. The wire format shows its presence by the complement of {@code chunkIndex}.
  */
 public record CatchUpChunk(
         long sessionId,
@@ -31,12 +31,14 @@ public record CatchUpChunk(
         boolean isLast,
         Bound complete,
         int drainedEpoch,
-        @Nullable Status status)
+        Status status)
         implements Message.Reply {
     private static final int HAS_MORE_OUTCOMES = 1;
 
-    /** Set only at the feature level of release 0.7.0. */
+    /** This and the next are set only at the feature level of release 0.7.0. */
     private static final int HAS_CHANGED_TOKENS = 2;
+
+    private static final int HAS_BLOCKS = 4;
 
     /**
      * What the receiver needs in order to continue, in this session or another.
@@ -44,7 +46,8 @@ public record CatchUpChunk(
      * @param hasMoreOutcomes if false, the chunks so far include every transaction below {@code complete}
      * @param appliedBoundMicros above every transaction that they include
      * @param delayMicros when the source's streaming rate allows more rows
-     * @param comparison null unless this answers {@link RowDigests}
+     * @param comparison null unless the chunk's rows answer {@link RowDigests}
+     * @param blocks null unless they answer those instead
      * @param changedTokens in the first chunk of a snapshot, if known: no other token has an evicted transaction since {@link CatchUpRequest#fromMicros}
      */
     public record Status(
@@ -52,6 +55,7 @@ public record CatchUpChunk(
             long appliedBoundMicros,
             long delayMicros,
             @Nullable Comparison comparison,
+            @Nullable RowBlocks blocks,
             long @Nullable [] changedTokens) {}
 
     /** Below {@code endKey}, the chunk has every row except those of the segments at {@code equalIndexes}. */
@@ -62,38 +66,41 @@ public record CatchUpChunk(
         return applied.getEpoch();
     }
 
+    /** The size of the rows or blocks. */
+    public long countCopiedBytes() {
+        return status.blocks == null ? Write.countBytes(rows) : status.blocks.countBytes();
+    }
+
     @Override
     public void writeTo(ByteWriter buffer) {
-        buffer.writeLong(sessionId).writeLong(copyId);
-        buffer.writeInt(status == null ? chunkIndex : ~chunkIndex);
+        buffer.writeLong(sessionId).writeLong(copyId).writeInt(~chunkIndex);
         TxnCodec.writeBound(buffer.writeBoolean(isSnapshot), watermark);
         applied.writeTo(buffer);
         buffer.writeList(rows, RowCodec::writeWrite);
         TxnCodec.writeBound(buffer.writeBoolean(isLast), complete);
         buffer.writeInt(drainedEpoch);
-        if (status != null) {
-            buffer.writeByte((status.hasMoreOutcomes ? HAS_MORE_OUTCOMES : 0)
-                            | (status.changedTokens == null ? 0 : HAS_CHANGED_TOKENS))
-                    .writeLong(status.appliedBoundMicros)
-                    .writeLong(status.delayMicros);
-            buffer.writeNullable(
-                    status.comparison,
-                    (output, comparison) ->
-                            output.writeBytes(comparison.endKey).writeBytes(comparison.equalIndexes.toByteArray()));
-            if (status.changedTokens != null) {
-                buffer.writeLongs(status.changedTokens);
-            }
+        buffer.writeByte((status.hasMoreOutcomes ? HAS_MORE_OUTCOMES : 0)
+                        | (status.changedTokens == null ? 0 : HAS_CHANGED_TOKENS)
+                        | (status.blocks == null ? 0 : HAS_BLOCKS))
+                .writeLong(status.appliedBoundMicros)
+                .writeLong(status.delayMicros);
+        buffer.writeNullable(
+                status.comparison,
+                (output, comparison) ->
+                        output.writeBytes(comparison.endKey).writeBytes(comparison.equalIndexes.toByteArray()));
+        if (status.blocks != null) {
+            buffer.writeBytes(status.blocks.endKey()).writeByteArrays(status.blocks.layers());
+        }
+        if (status.changedTokens != null) {
+            buffer.writeLongs(status.changedTokens);
         }
     }
 
     static CatchUpChunk readFrom(ByteReader buffer) {
-        long sessionId = buffer.readLong();
-        long copyId = buffer.readLong();
-        int encodedIndex = buffer.readInt();
         return new CatchUpChunk(
-                sessionId,
-                copyId,
-                Math.max(encodedIndex, ~encodedIndex),
+                buffer.readLong(),
+                buffer.readLong(),
+                ~buffer.readInt(),
                 buffer.readBoolean(),
                 TxnCodec.readBound(buffer),
                 AppliedOutcomes.readFrom(buffer),
@@ -101,7 +108,7 @@ public record CatchUpChunk(
                 buffer.readBoolean(),
                 TxnCodec.readBound(buffer),
                 buffer.readInt(),
-                encodedIndex >= 0 ? null : readStatus(buffer));
+                readStatus(buffer));
     }
 
     private static Status readStatus(ByteReader buffer) {
@@ -111,6 +118,9 @@ public record CatchUpChunk(
                 buffer.readLong(),
                 buffer.readLong(),
                 buffer.readNullable(input -> new Comparison(input.readBytes(), BitSet.valueOf(input.readBytes()))),
+                (flags & HAS_BLOCKS) == 0
+                        ? null
+                        : new RowBlocks(buffer.readBytes(), buffer.readList(ByteReader::readBytes)),
                 (flags & HAS_CHANGED_TOKENS) == 0 ? null : buffer.readLongs());
     }
 }

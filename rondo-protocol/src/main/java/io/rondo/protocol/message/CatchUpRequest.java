@@ -13,8 +13,6 @@ import org.jspecify.annotations.Nullable;
  * @param fromMicros the lowest timestamp whose outcomes the sender may lack, or {@link #NO_ROWS}
  * @param requiredMicros how far the source must be complete in order to have all that the sender ever applied
  * @param exceptions the sender's frontier on each exception of its watermark, which replaces {@code requiredMicros} there
- * @param rowRequest null in version 4, where each chunk of a snapshot has the next rows. The wire format shows its presence by
- *     the complement of {@code chunkIndex}.
  */
 public record CatchUpRequest(
         int range,
@@ -24,7 +22,7 @@ public record CatchUpRequest(
         long fromMicros,
         long requiredMicros,
         List<TokenDependencies> exceptions,
-        @Nullable RowRequest rowRequest)
+        RowRequest rowRequest)
         implements Message.ForRange {
     public static final long NO_ROWS = -1;
 
@@ -41,34 +39,23 @@ public record CatchUpRequest(
 
     @Override
     public void writeTo(ByteWriter buffer) {
-        buffer.writeInt(range).writeInt(epoch).writeLong(sessionId);
-        buffer.writeInt(rowRequest == null ? chunkIndex : ~chunkIndex);
+        buffer.writeInt(range).writeInt(epoch).writeLong(sessionId).writeInt(~chunkIndex);
         buffer.writeLong(fromMicros).writeLong(requiredMicros);
         buffer.writeList(exceptions, TxnCodec::writeTokenDependencies);
-        if (rowRequest != null) {
-            buffer.writeByte(rowRequest.priority.ordinal()).writeBoolean(rowRequest.needsRows);
-            RowDigests.write(buffer, rowRequest.digests);
-        }
+        buffer.writeByte(rowRequest.priority.ordinal()).writeBoolean(rowRequest.needsRows);
+        RowDigests.write(buffer, rowRequest.digests);
     }
 
     static CatchUpRequest readFrom(ByteReader buffer) {
-        int range = buffer.readInt();
-        int epoch = buffer.readInt();
-        long sessionId = buffer.readLong();
-        int encodedIndex = buffer.readInt();
         return new CatchUpRequest(
-                range,
-                epoch,
-                sessionId,
-                Math.max(encodedIndex, ~encodedIndex),
+                buffer.readInt(),
+                buffer.readInt(),
+                buffer.readLong(),
+                ~buffer.readInt(),
                 buffer.readLong(),
                 buffer.readLong(),
                 buffer.readList(TxnCodec::readTokenDependencies),
-                encodedIndex >= 0
-                        ? null
-                        : new RowRequest(
-                                CopyPriority.values()[buffer.readByte()],
-                                buffer.readBoolean(),
-                                RowDigests.readFrom(buffer)));
+                new RowRequest(
+                        CopyPriority.values()[buffer.readByte()], buffer.readBoolean(), RowDigests.readFrom(buffer)));
     }
 }

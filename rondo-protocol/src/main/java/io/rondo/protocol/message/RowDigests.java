@@ -10,11 +10,22 @@ import org.jspecify.annotations.Nullable;
  *
  * @param salt the random first input of each hash
  * @param tokens the sorted tokens to which the interval is restricted, or null for all
+ * @param acceptsBlocks whether the answer may be {@link io.rondo.protocol.row.RowBlocks}. There are no segments and no tokens then.
  */
-public record RowDigests(byte[] startKey, byte[] endKey, long salt, List<Segment> segments, long @Nullable [] tokens) {
+public record RowDigests(
+        byte[] startKey,
+        byte[] endKey,
+        long salt,
+        List<Segment> segments,
+        long @Nullable [] tokens,
+        boolean acceptsBlocks) {
     private static final int ABSENT = 0;
     private static final int ALL_TOKENS = 1;
+
+    /** This and the next are used only at the feature level of release 0.7.0. */
     private static final int LISTED_TOKENS = 2;
+
+    private static final int BLOCKS = 3;
 
     /** The rows from {@code startKey} to the next segment, or to the end of the token if that comes first. */
     public record Segment(byte[] startKey, long hash) {}
@@ -24,7 +35,7 @@ public record RowDigests(byte[] startKey, byte[] endKey, long salt, List<Segment
             buffer.writeByte(ABSENT);
             return;
         }
-        buffer.writeByte(digests.tokens == null ? ALL_TOKENS : LISTED_TOKENS);
+        buffer.writeByte(digests.tokens != null ? LISTED_TOKENS : digests.acceptsBlocks ? BLOCKS : ALL_TOKENS);
         buffer.writeBytes(digests.startKey).writeBytes(digests.endKey).writeLong(digests.salt);
         buffer.writeList(
                 digests.segments,
@@ -43,6 +54,7 @@ public record RowDigests(byte[] startKey, byte[] endKey, long salt, List<Segment
                         buffer.readBytes(),
                         buffer.readLong(),
                         buffer.readList(input -> new Segment(input.readBytes(), input.readLong())),
-                        format == ALL_TOKENS ? null : buffer.readLongs());
+                        format == LISTED_TOKENS ? buffer.readLongs() : null,
+                        format == BLOCKS);
     }
 }

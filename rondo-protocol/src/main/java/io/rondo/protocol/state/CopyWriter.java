@@ -10,6 +10,7 @@ import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Write;
 import io.rondo.protocol.txn.TokenOutcome;
 import java.util.List;
+import java.util.function.LongPredicate;
 
 /** The transitions that take rows and outcomes from another replica, for a catch-up or a repair. */
 public final class CopyWriter {
@@ -32,16 +33,13 @@ public final class CopyWriter {
         range.copyCount++;
     }
 
-    /** Marks the rows as incomplete, and erases them unless {@code keepsRows}. A new range has no write for which a file must wait. */
-    public void startSnapshot(RangeState range, boolean keepsRows) {
+    /** Marks the rows as incomplete. A new range has no write for which a file must wait. */
+    public void startSnapshot(RangeState range) {
         boolean isEmpty = range.isNew && !range.hasRows;
         startCopy(range);
         if (!isEmpty) {
             range.hasRows = false;
             indexes.earlierWritePositions[range.index] = records.appendRange(range);
-            if (!keepsRows) {
-                records.appendErasure(range);
-            }
         }
     }
 
@@ -65,8 +63,13 @@ public final class CopyWriter {
         journal.requestSync();
     }
 
-    /** Writes parts that the source of a copy has applied, whatever this replica had. The unreplicated outcomes are journaled first. */
-    public void copyApplied(RangeState range, AppliedOutcomes applied) {
+    /**
+     * Writes parts that the source of a copy has applied, whatever this replica had. The unreplicated outcomes are journaled first.
+     *
+     * @param isCopiedLater the tokens whose rows will arrive with these writes. Storing them now would make every later file of the
+     *     copy overlap newer rows, so that it would have to be compacted through all levels.
+     */
+    public void copyApplied(RangeState range, AppliedOutcomes applied, LongPredicate isCopiedLater) {
         for (StoreOutcome whole : applied.unreplicated()) {
             TxnState txn = state.witnessHeld(whole.id(), whole.tokens());
             // Without a state the transaction is below the watermark, which passes only replicated outcomes.
@@ -75,7 +78,10 @@ public final class CopyWriter {
             }
         }
         for (TokenOutcome part : applied.parts()) {
-            indexes.markApplied(range, part, records.appendApplied(part, null));
+            long position = isCopiedLater.test(part.token())
+                    ? records.appendOutcome(part, null)
+                    : records.appendApplied(part, null);
+            indexes.markApplied(range, part, position);
             state.reportIfReplicationAssumed(part.id(), state.findTxn(part.id()));
         }
     }

@@ -183,6 +183,13 @@ final class JournalRecords {
 
     /** Appends {@code part} and writes its rows. The record may refer to that of the vote of {@code entry}. */
     long appendApplied(TokenOutcome part, @Nullable TokenEntry entry) {
+        long position = appendOutcome(part, entry);
+        writeRows(position, part.effect().writes());
+        return position;
+    }
+
+    /** The record of {@link #appendApplied}, without its writes. A replay makes them. */
+    long appendOutcome(TokenOutcome part, @Nullable TokenEntry entry) {
         appendBaseVersionIfDamaged();
         long position;
         if (entry != null && entry.outcomeDelta != null && entry.votePosition > boundaryPosition) {
@@ -195,7 +202,6 @@ final class JournalRecords {
             OutcomeCodec.writePart(recordBuffer.writeByte(APPLIED), part);
             position = appendRecordBuffer(recordCopier);
         }
-        writeRows(position, part.effect().writes());
         return position;
     }
 
@@ -240,10 +246,6 @@ final class JournalRecords {
         long position = append(buffer -> buffer.writeByte(ROWS).writeList(rows, RowCodec::writeWrite));
         writeRows(position, rows);
         return position;
-    }
-
-    void appendErasure(RangeState range) {
-        indexes.earlierWritePositions[range.index] = appendRows(indexes.createErasure(range));
     }
 
     void appendIngestion(long storeVersion) {

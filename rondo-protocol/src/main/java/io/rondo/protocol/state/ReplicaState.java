@@ -18,6 +18,7 @@ import io.rondo.protocol.ring.RangeStatus;
 import io.rondo.protocol.ring.Ring;
 import io.rondo.protocol.row.KeyIntervals;
 import io.rondo.protocol.row.Page;
+import io.rondo.protocol.row.RowBlocks;
 import io.rondo.protocol.row.Span;
 import io.rondo.protocol.runtime.Identity;
 import io.rondo.protocol.runtime.Outbox;
@@ -295,10 +296,15 @@ public final class ReplicaState {
         rowStore.read(spans, maxBytes, discardIfOutdated(range, callback));
     }
 
-    private static Consumer<@Nullable List<Page>> discardIfOutdated(
-            RangeState range, Consumer<@Nullable List<Page>> callback) {
+    /** See {@link RowStore#readBlocks}. {@code range} is current, and the result is null unless it stays so. */
+    public void readBlocks(
+            RangeState range, byte[] start, byte[] end, int targetBytes, Consumer<@Nullable RowBlocks> callback) {
+        rowStore.readBlocks(start, end, targetBytes, discardIfOutdated(range, callback));
+    }
+
+    private static <T> Consumer<@Nullable T> discardIfOutdated(RangeState range, Consumer<@Nullable T> callback) {
         int copyCount = range.copyCount;
-        return pages -> callback.accept(range.isCurrent() && range.copyCount == copyCount ? pages : null);
+        return rows -> callback.accept(range.isCurrent() && range.copyCount == copyCount ? rows : null);
     }
 
     /**

@@ -1,7 +1,10 @@
 package io.rondo.simulator.cluster;
 
+import io.rondo.protocol.bytes.ByteReader;
+import io.rondo.protocol.codec.RowCodec;
 import io.rondo.protocol.host.RowFile;
 import io.rondo.protocol.row.Keys;
+import io.rondo.protocol.row.RowBlocks;
 import io.rondo.protocol.row.Write;
 import io.rondo.simulator.core.Invariant;
 import java.util.ArrayList;
@@ -34,6 +37,17 @@ final class SimulatedRowFile implements RowFile {
             rows.add(row);
         }
         runStep(Phase.OPEN, onWritten);
+    }
+
+    @Override
+    public void appendBlocks(RowBlocks blocks, Runnable onWritten) {
+        Invariant.NO_INTERNAL_ERROR.require(!rows.isEmpty(), "a row file starts with blocks");
+        append(
+                blocks.layers().stream()
+                        .map(layer -> RowCodec.readRow(new ByteReader(layer)))
+                        .map(row -> new Write.Put(row.key(), row.value()))
+                        .toList(),
+                onWritten);
     }
 
     @Override

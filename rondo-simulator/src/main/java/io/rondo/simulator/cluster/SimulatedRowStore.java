@@ -1,12 +1,15 @@
 package io.rondo.simulator.cluster;
 
 import io.rondo.protocol.api.DiskPressure;
+import io.rondo.protocol.bytes.ByteWriter;
+import io.rondo.protocol.codec.RowCodec;
 import io.rondo.protocol.host.RowFile;
 import io.rondo.protocol.host.RowSnapshot;
 import io.rondo.protocol.host.RowStore;
 import io.rondo.protocol.row.KeyIntervals;
 import io.rondo.protocol.row.Page;
 import io.rondo.protocol.row.Row;
+import io.rondo.protocol.row.RowBlocks;
 import io.rondo.protocol.row.Span;
 import io.rondo.protocol.row.Write;
 import io.rondo.simulator.core.Environment;
@@ -49,6 +52,30 @@ final class SimulatedRowStore implements RowStore {
             List<Page> pages = readPages(spans, maxBytes);
             runLater(() -> callback.accept(pages));
         });
+    }
+
+    /** Each layer is one row. Some reads give no blocks, as after a flush. */
+    @Override
+    public void readBlocks(byte[] start, byte[] end, int targetBytes, Consumer<@Nullable RowBlocks> callback) {
+        runLater(() -> {
+            List<Page> pages =
+                    readPages(List.of(new Span(start, end, false, Span.UNLIMITED, targetBytes)), Long.MAX_VALUE);
+            double missShare = environment.parameters().delayedReadShare();
+            if (pages == null || (missShare > 0 && environment.random().nextChance(missShare / 4))) {
+                callback.accept(null);
+                return;
+            }
+            Page page = pages.getFirst();
+            callback.accept(new RowBlocks(
+                    page.getEndKey(end),
+                    page.rows().stream().map(SimulatedRowStore::encodeRow).toList()));
+        });
+    }
+
+    private static byte[] encodeRow(Row row) {
+        ByteWriter buffer = new ByteWriter();
+        RowCodec.writeRow(buffer, row);
+        return buffer.toArray();
     }
 
     @Override

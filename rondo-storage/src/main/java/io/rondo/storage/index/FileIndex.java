@@ -1,7 +1,6 @@
 package io.rondo.storage.index;
 
 import io.rondo.protocol.row.Keys;
-import io.rondo.protocol.row.Write;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 
@@ -9,9 +8,9 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 public final class FileIndex {
     private final Int2ObjectMap<IndexSegment> segments = new Int2ObjectOpenHashMap<>();
 
-    public void addRow(Write.Put row) {
-        segments.computeIfAbsent(IndexSegment.getNumber(Keys.getToken(row.key())), _ -> new IndexSegment())
-                .addRow(row.key(), row.key().length + row.value().length, 0);
+    public void addRow(byte[] key, int valueLength) {
+        segments.computeIfAbsent(IndexSegment.getNumber(Keys.getToken(key)), _ -> new IndexSegment())
+                .addRow(key, key.length + valueLength, 0);
     }
 
     Int2ObjectMap<IndexSegment> getSegments() {

@@ -8,6 +8,7 @@ import io.rondo.protocol.host.RowStore;
 import io.rondo.protocol.row.KeyIntervals;
 import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Page;
+import io.rondo.protocol.row.RowBlocks;
 import io.rondo.protocol.row.Span;
 import io.rondo.protocol.row.Write;
 import io.rondo.storage.index.FileIndex;
@@ -43,6 +44,7 @@ public final class LoopRowStore implements RowStore {
     private final DirectReader directReader;
     private final RowReader reader;
     private final RowSnapshots snapshots;
+    private final BlockExporter exporter;
     private final GroupIndex groupIndex;
 
     /** At most one for each copy in progress, in the order of their sequences. */
@@ -79,6 +81,7 @@ public final class LoopRowStore implements RowStore {
                 DirectIo.isSupported(options.directory()), task -> host.executeOnLoop(loopIndex, task));
         reader = new RowReader(database, host, loopIndex, buffers, cache, directReader);
         snapshots = new RowSnapshots(database, host, loopIndex, buffers, 2 * fullBytes);
+        exporter = new BlockExporter(database, host, loopIndex, buffers);
         byte[] indexPrefix = StoreMetadata.createIndexPrefix(loopIndex);
         groupIndex = new GroupIndex(indexPrefix, reader::read, task -> host.executeOnLoop(loopIndex, task));
         if (!database.wasEmpty()) {
@@ -224,6 +227,11 @@ public final class LoopRowStore implements RowStore {
         } else {
             read(spans, maxBytes, callback);
         }
+    }
+
+    @Override
+    public void readBlocks(byte[] start, byte[] end, int targetBytes, Consumer<@Nullable RowBlocks> callback) {
+        exporter.readBlocks(start, end, targetBytes, callback);
     }
 
     @Override

@@ -1,10 +1,16 @@
 package io.rondo.storage.rows;
 
+import static java.util.Objects.requireNonNull;
+
 import io.rondo.protocol.host.RowFile;
 import io.rondo.protocol.row.Keys;
+import io.rondo.protocol.row.RowBlocks;
 import io.rondo.protocol.row.Write;
 import io.rondo.storage.index.FileIndex;
+import io.rondo.storage.table.LayerMerge;
 import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -15,6 +21,8 @@ import org.rocksdb.SstFileWriter;
 
 /** A file in RocksDB's table format, with block checksums. The methods of the event loop hand the I/O to other threads. */
 final class SortedFile implements RowFile {
+    private static final int USUAL_KEY_BYTES = 256;
+
     private final RowDatabase database;
     private final RowStoreHost host;
     private final LoopRowStore loop;
@@ -37,9 +45,12 @@ final class SortedFile implements RowFile {
 
     @Override
     public void append(List<Write.Put> rows, Runnable onWritten) {
-        firstToken = Math.min(firstToken, Keys.getToken(rows.getFirst().key()));
-        lastToken = Keys.getToken(rows.getLast().key());
         execute(() -> writeRows(rows), onWritten);
+    }
+
+    @Override
+    public void appendBlocks(RowBlocks blocks, Runnable onWritten) {
+        execute(() -> writeBlocks(blocks), onWritten);
     }
 
     @Override
@@ -77,9 +88,36 @@ final class SortedFile implements RowFile {
             writer = database.openFileWriter(path, false);
         }
         for (Write.Put row : rows) {
-            index.addRow(row);
+            recordRow(row.key(), row.value().length);
             writer.put(row.key(), row.value());
         }
+    }
+
+    private synchronized void writeBlocks(RowBlocks blocks) throws IOException, RocksDBException {
+        if (isDiscarded) {
+            return;
+        }
+        SstFileWriter openWriter = requireNonNull(writer, "a file must start with rows");
+        try (LayerMerge rows = new LayerMerge(blocks);
+                Arena arena = Arena.ofConfined()) {
+            ByteBuffer keyBuffer = arena.allocate(USUAL_KEY_BYTES).asByteBuffer();
+            while (rows.advance()) {
+                byte[] key = rows.getKey();
+                if (key.length > keyBuffer.capacity()) {
+                    keyBuffer = arena.allocate(2L * key.length).asByteBuffer();
+                }
+                ByteBuffer value = rows.getValue();
+                recordRow(key, value.remaining());
+                openWriter.put(keyBuffer.clear().put(key).flip(), value);
+            }
+        }
+    }
+
+    private void recordRow(byte[] key, int valueLength) {
+        lastToken = Keys.getToken(key);
+        firstToken = Math.min(firstToken, lastToken);
+        index.addRow(key, valueLength);
+        host.getBackgroundBudget().pauseTaskIfDue();
     }
 
     private synchronized void finishFile() throws RocksDBException {

@@ -3,6 +3,7 @@ package io.rondo.storage.table;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
 import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
 
 /**
  * Iterates over a block of keys and values. The key of a row ends with {@code type:1 sequence:7}.
@@ -10,8 +11,8 @@ import java.lang.foreign.MemorySegment;
  * <pre>entry = sharedLength:varint suffixLength:varint valueLength:varint keySuffix value</pre>
  */
 final class DataCursor extends BlockCursor {
-    private static final byte DELETION_TYPE = 0;
-    private static final byte VALUE_TYPE = 1;
+    static final byte DELETION_TYPE = 0;
+    static final byte VALUE_TYPE = 1;
 
     private int valueLength;
 
@@ -52,6 +53,11 @@ final class DataCursor extends BlockCursor {
 
     MemorySegment getValueView() {
         return bytes.asSlice(position - valueLength, valueLength);
+    }
+
+    /** Sets the position and limit of {@code blockView}, a view of the whole block, to the value. */
+    ByteBuffer selectValue(ByteBuffer blockView) {
+        return blockView.limit(position).position(position - valueLength);
     }
 
     byte[] getValue() {

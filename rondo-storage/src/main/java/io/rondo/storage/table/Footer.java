@@ -6,6 +6,7 @@ import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.lang.foreign.SegmentAllocator;
 
 /**
  * The end of a table file, which tells how its blocks are verified.
@@ -23,7 +24,7 @@ record Footer(byte checksumType, int checksumSalt, BlockHandle directory) {
     private static final int MAGIC_OFFSET = 45;
     private static final int VERSION = 7;
     private static final long MAGIC = 0x88E241B785F4CFF7L;
-    private static final byte NO_COMPRESSION = 0;
+    static final byte NO_COMPRESSION = 0;
     private static final byte LZ4_COMPRESSION = 4;
 
     static Footer decode(MemorySegment bytes, long footerOffset) throws UnreadableTableException {
@@ -45,25 +46,44 @@ record Footer(byte checksumType, int checksumSalt, BlockHandle directory) {
      */
     MemorySegment unpackBlock(BlockHandle block, MemorySegment storedBytes, Arena arena, int maxLength)
             throws UnreadableTableException {
+        verifyBlock(block, storedBytes);
+        return decompressBlock(storedBytes.asSlice(0, block.length() + 1L), arena, maxLength);
+    }
+
+    /** Checks the checksum of the block with which {@code storedBytes} start. */
+    void verifyBlock(BlockHandle block, MemorySegment storedBytes) throws UnreadableTableException {
         long checksumOffset = block.length() + 1L;
         int salt = checksumSalt ^ ((int) block.offset() + (int) (block.offset() >>> Integer.SIZE));
         int checksum = RocksDbFunctions.computeChecksum(checksumType, storedBytes.asSlice(0, checksumOffset));
         if (checksum + salt != storedBytes.get(INT, checksumOffset)) {
             throw new UnreadableTableException("checksum mismatch in " + block);
         }
-        MemorySegment contents = storedBytes.asSlice(0, block.length());
-        byte compressionType = storedBytes.get(JAVA_BYTE, block.length());
+    }
+
+    /** Rejects an uncompressed data block that {@link DataCursor} cannot read, such as one that was erased after damage. */
+    static void checkLayout(BlockHandle block, MemorySegment storedBytes) throws UnreadableTableException {
+        if (storedBytes.get(JAVA_BYTE, block.length()) == NO_COMPRESSION) {
+            DataCursor.ofRows(storedBytes.asSlice(0, block.length()));
+        }
+    }
+
+    /** Like {@link #unpackBlock}, for {@code storedBytes} that are a block and its compression type. */
+    static MemorySegment decompressBlock(MemorySegment storedBytes, SegmentAllocator allocator, int maxLength)
+            throws UnreadableTableException {
+        MemorySegment contents = storedBytes.asSlice(0, storedBytes.byteSize() - 1);
+        byte compressionType = storedBytes.get(JAVA_BYTE, contents.byteSize());
         if (compressionType == NO_COMPRESSION) {
             return contents;
         }
         ByteCursor cursor = new ByteCursor(contents);
         long length = cursor.readVarint();
         if (compressionType == LZ4_COMPRESSION && length <= maxLength) {
-            MemorySegment decompressed = arena.allocate(length);
+            MemorySegment decompressed = allocator.allocate(length);
             if (RocksDbFunctions.decompressLz4(contents.asSlice(cursor.position), decompressed)) {
                 return decompressed;
             }
         }
-        throw new UnreadableTableException("cannot decompress " + block + " to at most " + maxLength + " bytes");
+        throw new UnreadableTableException(
+                "cannot decompress a block of " + contents.byteSize() + " bytes to at most " + maxLength);
     }
 }

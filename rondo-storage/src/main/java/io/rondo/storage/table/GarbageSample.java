@@ -22,7 +22,7 @@ final class GarbageSample {
         double spacingBytes = (double) fileBytes / BLOCK_COUNT;
         double[] ratios = new double[filters.size()];
         int positionCount = 0;
-        for (IndexCursor index = file.createIndexCursor(); index.advance(); ) {
+        for (BlockIndex index = file.createIndexCursor(); index.advance(); ) {
             BlockHandle block = index.getBlock();
             // A large block counts once for each sampled position in it.
             int weight = (int) Math.ceil(block.getEndOffset() / spacingBytes - phase) - positionCount;

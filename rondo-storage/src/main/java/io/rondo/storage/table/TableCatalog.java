@@ -1,5 +1,6 @@
 package io.rondo.storage.table;
 
+import io.rondo.protocol.row.RowBlocks;
 import io.rondo.protocol.row.RowFilter;
 import io.rondo.protocol.row.Span;
 import java.io.IOException;
@@ -60,6 +61,16 @@ public final class TableCatalog implements AutoCloseable {
         } catch (IOException e) {
             set.release();
             throw e;
+        }
+    }
+
+    /** See {@link TableExport}. */
+    public RowBlocks readBlocks(byte[] start, byte[] end, int targetBytes) throws IOException {
+        TableSet set = retainCurrentSet();
+        try {
+            return TableExport.readBlocks(set, start, end, targetBytes);
+        } finally {
+            set.release();
         }
     }
 

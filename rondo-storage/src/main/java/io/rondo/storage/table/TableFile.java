@@ -278,6 +278,11 @@ final class TableFile implements AutoCloseable {
         return isResident || partitionArea == null;
     }
 
+    /** Whether the file has only range tombstones. */
+    boolean isEmpty() {
+        return isEmpty;
+    }
+
     boolean isResident() {
         return isResident;
     }

@@ -53,7 +53,20 @@ final class TableSet {
         return candidates;
     }
 
-    private List<TableFile> findOverlappingFiles(byte[] start, byte[] end) throws UnreadableTableException {
+    /** Shortens the interval from {@code start} to {@code end}, so that it overlaps at most one file of each level above 0. */
+    byte[] findFirstFileEnd(byte[] start, byte[] end) {
+        byte[] firstEnd = end;
+        for (List<Member> run : sortedRuns) {
+            int index = findFirstMember(run, start);
+            if (index < run.size()) {
+                firstEnd = Keys.min(firstEnd, Keys.getSuccessor(run.get(index).largestKey()));
+            }
+        }
+        return firstEnd;
+    }
+
+    /** From the newest. */
+    List<TableFile> findOverlappingFiles(byte[] start, byte[] end) throws UnreadableTableException {
         List<TableFile> files = new ArrayList<>(sortedRuns.size());
         for (List<Member> run : sortedRuns) {
             for (int index = findFirstMember(run, start);
