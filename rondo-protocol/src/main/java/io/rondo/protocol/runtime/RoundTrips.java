@@ -126,12 +126,16 @@ public final class RoundTrips {
     }
 
     /**
-     * The voter that caches {@code token} when the replicas' row caches are full, or 0 if that is this node or is not prompt. See
-     * journal/home-replicas.md.
+     * The voter that caches {@code token} when the replicas' row caches are full, or 0 if that is this node, is not prompt, or is in a
+     * more distant region than a majority. See journal/home-replicas.md.
      */
     public int findHomePeer(Shards shards, long token) {
         int nodeId = shards.voters().get(Math.floorMod(token, shards.voters().size()));
-        return nodeId != self.getNodeId() && (getPromptMask(shards, 0) & shards.getBit(nodeId)) != 0 ? nodeId : 0;
+        if (nodeId == self.getNodeId() || (getPromptMask(shards, 0) & shards.getBit(nodeId)) == 0) {
+            return 0;
+        }
+        long detourMicros = peers.getPeer(nodeId).roundTrip.getMinimumMicros() - getMinMajorityRoundTripMicros(shards);
+        return detourMicros <= minTimeoutMicros ? nodeId : 0;
     }
 
     /** The nearest of the voters in the non-empty {@code mask}, unsuspected and with room if possible. */

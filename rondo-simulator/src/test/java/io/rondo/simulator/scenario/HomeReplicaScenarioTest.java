@@ -1,6 +1,7 @@
 package io.rondo.simulator.scenario;
 
 import static io.rondo.simulator.scenario.Packets.ofType;
+import static io.rondo.simulator.scenario.Packets.sentBy;
 import static io.rondo.simulator.scenario.Packets.sentTo;
 import static io.rondo.simulator.scenario.Scenario.MILLISECOND;
 import static io.rondo.simulator.scenario.Scenario.TOKEN_A;
@@ -64,6 +65,23 @@ class HomeReplicaScenarioTest {
 
         assertThat(rows.hasPackets()).isTrue();
         assertThat(scenario.getEventCount(Event.ROWS_READ_EARLY)).isEqualTo(earlyReadCount + 1);
+        scenario.finish();
+    }
+
+    @Test
+    void readStaysWithTheNearestRegion() {
+        ContentionScenarioTest.delayPackets(scenario, _ -> true, 30 * MILLISECOND);
+        ContentionScenarioTest.delayPackets(scenario, sentTo(HOME).or(sentBy(HOME)), 15 * MILLISECOND);
+        // The lowest round trips cover up to 10 s.
+        for (int index = 0; index < 60; index++) {
+            scenario.awaitSuccess(scenario.append(OTHER, TOKEN_A));
+            scenario.runFor(200 * MILLISECOND);
+        }
+        long startMicros = scenario.getNowMicros();
+
+        assertThat(scenario.readVersion(OTHER, TOKEN_A)).isEqualTo(61);
+
+        assertThat(scenario.getNowMicros() - startMicros).isLessThan(70 * MILLISECOND);
         scenario.finish();
     }
 

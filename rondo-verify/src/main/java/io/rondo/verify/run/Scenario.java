@@ -5,6 +5,7 @@ import io.rondo.verify.fault.ClockFaults;
 import io.rondo.verify.fault.DiskFaults;
 import io.rondo.verify.fault.FaultAction;
 import io.rondo.verify.fault.LocalArchive;
+import io.rondo.verify.fault.LocalCluster;
 import io.rondo.verify.fault.NetworkFaults;
 import io.rondo.verify.fault.OldDiskFaults;
 import io.rondo.verify.fault.ProcessFaults;
@@ -119,6 +120,13 @@ public record Scenario(
             new Scenario(
                     "rejoin", 4, GENERAL, List.of(List.of(DiskFaults::wipeDisk), PROCESS, NETWORK), true, List.of()),
             createFixed("zone", 6, GENERAL, List.of(List.of(ProcessFaults::stopZone, NetworkFaults::isolateZone))),
+            new Scenario(
+                    "regions",
+                    6,
+                    WITH_EXPIRY,
+                    List.of(List.of(combineFaults(ProcessFaults::stopZone, NetworkFaults::isolateZone))),
+                    false,
+                    List.of(LocalCluster.REGIONS_OPTION)),
             createFixed(
                     "majority",
                     6,
