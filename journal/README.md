@@ -89,6 +89,7 @@ versions are measured against it.
 - [What remains for regions and node weights](regions.md)
 - [Snapshots of a large partition](partition-snapshots.md)
 - [CHECK constraints and RETURNING](constraints.md)
+- [Secondary indexes](indexes.md)
 - [Trades, drops, batches and large values](other-workloads.md)
 - [Restores by ingestion](restore-imports.md)
 - [Unmerged work](unmerged-work.md)

@@ -1,0 +1,59 @@
+# Secondary indexes
+
+## Problem
+
+Finding an item's owner took a scan, 5.7 s over a million rows, and Spring's derived queries failed. Only the application's conditions kept an item from being
+duplicated. A command must declare its tokens before it reads, but the token of an entry depends on a value that may be stored or computed.
+
+## Entries
+
+An index has a table ID, and its entries are ordinary rows under it. So `DROP`, `TRUNCATE`, expiry, catch-up, backups and the time conversion of a restore needed no new code.
+
+| Option | Result |
+|---|---|
+| Local to each range | A query needs a majority of all 4,096 ranges, and nothing is unique. |
+| Global and exact | A write must know the old value, so every update and delete takes two transactions, and starves on a hot row. A range deletion needs unbounded tokens. |
+| **Global, and a superset** | Chosen. A write adds the new entry in its own transaction. A query checks each entry against its row. |
+
+The invariant is that every live row has an entry, and that a unique entry names the only live row with its value.
+
+An entry copies the write time and TTL of its cell. That of a clustering value copies each cell that may be the row's last: a later gap in cluster time can extend a newer
+cell and not an older one, so the one with the latest expiry today is not enough. An entry that would not change is not written, which keeps most updates on one token.
+
+## Writes
+
+`IndexedCommand` wraps the whole command, outside the request ID and the check for copies, and looks only at the rows that it writes. No form of statement can avoid it,
+and a table without an index has the same commands as before. If it needs a key that it has not declared, it discards everything, the outcome included, and the
+coordinator repeats it with that key. The coordinator predicts the keys of bound values, so that is rare.
+
+Maintaining entries inside the evaluator was the first idea. The request guard and both checks for copies would each have needed a case for "run me again", and the copy
+check hashes a command's reads, which would have differed between attempts.
+
+A violation must be a stored outcome, or a late copy could apply after the client got `Invalid`. So the wrapper runs the write a second time, with `Workspace.findRefusal` set.
+
+Three things delete stale entries, all through `RepairCommand`, which reads the row again. The writer does it after its answer, which scales with the writes. A query does it for those
+that it meets. Each node also sweeps 256 entries of a random range every second, for what crashes and large deletions leave.
+
+## Queries
+
+A query reads the entries, and then takes one snapshot of them and their rows. A row with a unique value is the only one at the time of its read, so that case needs no snapshot.
+
+If the snapshot has a new entry, its row is missing, and the query repeats. That never ends for a value that gains an entry in every round trip.
+
+| Option | Result |
+|---|---|
+| End the page before the new entry | Built first. It is within the contract of paging, but a driver joins the pages, and an item that is traded between them is lost or doubled in a result of four rows. |
+| Read the missing rows afterwards, if unchanged | Deleting a cell leaves no time, and a token's frontier rises with every trade of its player. |
+| **Ask writers to yield (`InsertHold`)** | Chosen. A writer that sees the hold repeats, up to 16 times. It is only a hint, so it needs no lease. Every write to an index now reads one more key. |
+
+## Builds
+
+The steps are those of [constraints](constraints.md): add the index, wait for the schema fence, scan, and store the result. The scan's entries are written without reading their
+rows, because a writer that has changed a row since has written its entry. Only a different live entry needs the row. The position is stored after each 2,048 rows, so
+another node continues from there. One node runs a build; dividing the ring among all is the next step for large tables.
+
+## Not done
+
+- `recover-range` can lose entries whose rows survive. Rebuilding automatically would stop every query by index for hours, so the operator decides.
+- A value with more than 63 rows is measured before its snapshot, as `IN` is, because each row can have 16 MiB.
+
