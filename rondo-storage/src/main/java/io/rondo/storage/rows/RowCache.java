@@ -204,9 +204,8 @@ final class RowCache implements AutoCloseable {
 
     private boolean knowsBeginning(Span span) {
         byte[] boundary = span.end() == null ? span.start() : SpanRead.getFirstBoundary(span);
-        if (!(span.end() != null && span.isReversed()
-                ? cached.seekBoundary(boundary, true)
-                : cached.seekKey(boundary))) {
+        boolean isBelow = span.end() != null && span.isReversed();
+        if (!(isBelow ? cached.seekBoundary(boundary, true) : cached.seekKey(boundary))) {
             return false;
         }
         int item = block.findItem(boundary);
