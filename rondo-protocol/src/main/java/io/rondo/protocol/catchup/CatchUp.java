@@ -104,7 +104,8 @@ public final class CatchUp {
         this.loadMonitor = new LoadMonitor(settings, scheduler, state);
         this.deletionSchedule =
                 new DeletionSchedule(DELETION_PAUSE_IN_REQUEST_TIMEOUTS * settings.requestTimeoutMicros());
-        this.slowStart = new SlowStart(settings.barrierIntervalMicros(), settings.snapshotBytesPerSecond());
+        this.slowStart = new SlowStart(
+                settings.barrierIntervalMicros(), settings.snapshotBytesPerSecond() / self.getLoopCount());
     }
 
     /** Starts the copies for which there is capacity, and returns whether any range needs one. */

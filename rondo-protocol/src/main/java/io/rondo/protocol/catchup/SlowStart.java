@@ -22,6 +22,7 @@ final class SlowStart {
     private long lastStartMicros = Long.MIN_VALUE;
     private long busySpacingMicros;
 
+    /** @param bytesPerSecond the engine's share of the streaming rate */
     SlowStart(long intervalMicros, long bytesPerSecond) {
         this.initialCopyCount = Math.clamp(bytesPerSecond / BYTES_PER_SECOND_PER_COPY, 1, MAX_INITIAL_COPIES);
         this.intervalMicros = intervalMicros;

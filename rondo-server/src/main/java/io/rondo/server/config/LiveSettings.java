@@ -12,18 +12,25 @@ public record LiveSettings(
         long streamingBytesPerSecond,
         long scrubIntervalMicros,
         long sweepIntervalMicros) {
-    public static final LiveSettings DEFAULT = new LiveSettings(
-            250_000,
-            16_384,
-            Settings.createDefault().snapshotBytesPerSecond(),
-            1_000_000,
-            LocalExpiry.STEP_INTERVAL_MILLIS * 1000);
+    public static final LiveSettings DEFAULT = createDefault(1);
+
+    /** This rate replaces 2 TB within an hour, and leaves almost half of a link of 10 Gbit/s. */
+    private static final long MAX_DEFAULT_STREAMING_RATE = 640L << 20;
 
     private static final String SLOW_REQUEST_KEY = "slow_request_ms";
     private static final String MAX_CLIENT_CONNECTIONS_KEY = "max_client_connections";
     private static final String STREAMING_RATE_KEY = "streaming_bytes_per_second";
     private static final String SCRUB_INTERVAL_KEY = "scrub_interval_ms";
     private static final String SWEEP_INTERVAL_KEY = "sweep_interval_ms";
+
+    static LiveSettings createDefault(int loopCount) {
+        return new LiveSettings(
+                250_000,
+                16_384,
+                Math.min(loopCount * Settings.createDefault().snapshotBytesPerSecond(), MAX_DEFAULT_STREAMING_RATE),
+                1_000_000,
+                LocalExpiry.STEP_INTERVAL_MILLIS * 1000);
+    }
 
     /** Throws {@link ConfigException} if a key of {@code overrides} is no live setting, or its value is invalid. */
     public LiveSettings withOverrides(Map<String, String> overrides) {

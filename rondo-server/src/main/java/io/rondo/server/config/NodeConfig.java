@@ -70,7 +70,9 @@ public record NodeConfig(
                 .orElseGet(() -> Math.max(
                         StorageOptions.MIN_MEMORY_BYTES,
                         (getMachineMemoryBytes() - Runtime.getRuntime().maxMemory()) / 2));
-        LiveSettings liveSettings = LiveSettings.DEFAULT.withValues(values);
+        LiveSettings liveSettings = LiveSettings.createDefault(
+                        loopCount.orElse(Runtime.getRuntime().availableProcessors()))
+                .withValues(values);
         IntFunction<Settings> engineSettings = parseEngineSettings(values, liveSettings.streamingBytesPerSecond());
 
         long announcementWindowMicros =

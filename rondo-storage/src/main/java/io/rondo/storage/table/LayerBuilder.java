@@ -26,7 +26,7 @@ public final class LayerBuilder {
         bytes = Unpooled.buffer(expectedBytes);
     }
 
-    /** @param value null for a deletion */
+    /** Adds a row, or a deletion if {@code value} is null. */
     public void addEntry(byte[] key, byte @Nullable [] value) {
         if (openBlockOffset == NO_OPEN_BLOCK) {
             openBlockOffset = bytes.writeIntLE(0).writerIndex();
