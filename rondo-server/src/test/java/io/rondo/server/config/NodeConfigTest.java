@@ -22,13 +22,24 @@ class NodeConfigTest {
 
     @Test
     void defaultsToLoopbackWithoutFaultInjection() throws IOException {
-        NodeConfig config = parse(MINIMAL);
+        NodeConfig config = parse(MINIMAL + "loop_count: 1\n");
 
         assertThat(config.getDescriptor())
                 .isEqualTo(new NodeDescriptor(new Address("127.0.0.1", 7000), 9042, 9180, "a"));
         assertThat(config.dataDirectory()).isEqualTo(directory.resolve("data"));
         assertThat(config.faultFile()).isNull();
         assertThat(config.engineSettings().apply(4)).isEqualTo(Settings.createDefault());
+    }
+
+    @Test
+    void defaultStreamingRateGrowsWithTheLoopsUpToALimit() throws IOException {
+        assertThat(parse(MINIMAL + "loop_count: 4\n").engineSettings().apply(4).snapshotBytesPerSecond())
+                .isEqualTo(256L << 20);
+        assertThat(parse(MINIMAL + "loop_count: 16\n")
+                        .engineSettings()
+                        .apply(16)
+                        .snapshotBytesPerSecond())
+                .isEqualTo(640L << 20);
     }
 
     @Test
