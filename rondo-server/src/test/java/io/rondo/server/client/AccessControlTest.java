@@ -122,6 +122,22 @@ class AccessControlTest {
     }
 
     @Test
+    void indexNeedsAlterOnItsTableAndDuplicatesNeedSelect() throws IOException {
+        String create = "CREATE UNIQUE INDEX by_v ON ks.indexed (v)";
+        run(
+                admin,
+                "CREATE TABLE ks.indexed (k int PRIMARY KEY, v int)",
+                "UPDATE ks.indexed SET v = 42 WHERE k IN (1, 2)");
+        assertError(user.query(create), ErrorCode.UNAUTHORIZED, "ALTER");
+        run(admin, "GRANT ALTER ON ks.indexed TO app");
+        assertError(user.query(create), ErrorCode.INVALID, "whose values need SELECT permission");
+
+        run(admin, "DELETE FROM ks.indexed WHERE k = 2", create, "REVOKE ALTER ON ks.indexed FROM app");
+        assertError(user.query("DROP INDEX IF EXISTS ks.by_v"), ErrorCode.UNAUTHORIZED, "ALTER");
+        run(admin, "DROP TABLE ks.indexed");
+    }
+
+    @Test
     void creatorHasItsGrantsAfterRepeatingAnInterruptedCreation() throws Exception {
         String create = "CREATE TABLE IF NOT EXISTS ks.interrupted (k int PRIMARY KEY)";
         run(admin, "GRANT CREATE ON KEYSPACE ks TO app");

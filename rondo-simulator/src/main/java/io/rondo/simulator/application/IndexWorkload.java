@@ -75,6 +75,7 @@ final class IndexWorkload {
     }
 
     void insertItems() {
+        executeUntilSuccess("UPDATE game.names SET name = 0 WHERE id IN (0, 1)");
         for (int item = 0; item < items.length; item++) {
             items[item] = new Item(item, 0);
             executeUntilSuccess("INSERT INTO game.goods (owner, item, kind, version) VALUES (%d, %d, %d, 0)"
