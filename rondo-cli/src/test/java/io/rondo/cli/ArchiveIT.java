@@ -1,6 +1,7 @@
 package io.rondo.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.datastax.oss.driver.api.core.CqlSession;
@@ -77,7 +78,7 @@ class ArchiveIT {
                                             + marks.getFirst().time())
                             .err())
                     .contains("the target has another restore");
-            assertThat(runAdmin(target, restore).err()).contains("Resuming");
+            assertThat(runAdmin(target, restore).err()).contains("Resuming").doesNotContain("with transactions");
             checkCluster(target, marks.getLast());
             try (CqlSession session = target.connect(1)) {
                 checkIndex(session, "game.wallets");
@@ -160,6 +161,8 @@ class ArchiveIT {
         await().atMost(TestCluster.TIMEOUT)
                 .ignoreException(InvalidQueryException.class)
                 .untilAsserted(() -> checkIndex(session, "game.old_wallets"));
+        assertThatThrownBy(() -> session.execute("UPDATE game.old_wallets SET coins = -2000000000 WHERE player = 7"))
+                .hasMessageContaining("CHECK");
 
         runAdmin(cluster, restore + "repair.victims --partition 7 --partition 42");
         assertThat(session.execute("SELECT * FROM repair.victims")

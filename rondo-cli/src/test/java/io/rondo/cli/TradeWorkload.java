@@ -132,7 +132,8 @@ final class TradeWorkload {
 
     void createRows(CqlSession session) {
         session.execute("CREATE KEYSPACE game WITH replication = {'class': 'NetworkTopologyStrategy'}");
-        session.execute("CREATE TABLE game.wallets (player bigint PRIMARY KEY, coins bigint)");
+        session.execute(
+                "CREATE TABLE game.wallets (player bigint PRIMARY KEY, coins bigint CHECK coins > -1000000000)");
         session.execute(
                 "CREATE TABLE game.inventory (player bigint, item int, trade_count int, PRIMARY KEY (player, item))");
         session.execute("CREATE TABLE game.blobs (k int, c int, value blob, PRIMARY KEY (k, c))");

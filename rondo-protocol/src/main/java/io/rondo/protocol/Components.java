@@ -7,6 +7,7 @@ import io.rondo.protocol.api.Command;
 import io.rondo.protocol.api.CommandDecoder;
 import io.rondo.protocol.archive.ArchiveSource;
 import io.rondo.protocol.backup.BackupSource;
+import io.rondo.protocol.backup.RowImporter;
 import io.rondo.protocol.backup.VoteHold;
 import io.rondo.protocol.barrier.BarrierRounds;
 import io.rondo.protocol.barrier.Checkpointer;
@@ -113,6 +114,7 @@ final class Components {
     final RowRepair rowRepair;
     final BackupSource backupSource;
     final ArchiveSource archiveSource;
+    final RowImporter rowImporter;
     final VoteHold voteHold;
     final Maintenance maintenance;
     final Scrubber scrubber;
@@ -347,6 +349,7 @@ final class Components {
                 watermarks);
 
         backupSource = new BackupSource(settings, ring, scheduler, state);
+        rowImporter = new RowImporter(settings, ring, scheduler, outbox, diskSpaceGuard, rowStore, schemaFence, state);
         archiveSource = new ArchiveSource(self, settings, ring, scheduler, failureDetector, outbox, observer, state);
         expiryBounds = new ExpiryBounds(settings, ring, scheduler, outbox, state, reader, diskSpaceGuard, barriers);
         Checkpointer checkpointer = new Checkpointer(self, settings, outbox, observer, journal, state, catchUpSource);

@@ -11,6 +11,7 @@ import io.rondo.protocol.api.HealthAssessment;
 import io.rondo.protocol.api.ReadResult;
 import io.rondo.protocol.archive.ArchiveSource;
 import io.rondo.protocol.backup.BackupSource;
+import io.rondo.protocol.backup.RowImporter;
 import io.rondo.protocol.backup.VoteHold;
 import io.rondo.protocol.host.Event;
 import io.rondo.protocol.host.Host;
@@ -189,6 +190,10 @@ public final class Engine implements Database {
 
     public BackupSource getBackupSource() {
         return components.backupSource;
+    }
+
+    public RowImporter getRowImporter() {
+        return components.rowImporter;
     }
 
     public ArchiveSource getArchiveSource() {

@@ -426,7 +426,8 @@ final class RunningNode implements MembershipListener, AdministeredNode {
                 database,
                 membership.getRegister(RegisterName.SCHEMA),
                 requireNonNull(driverView),
-                membership.getClock());
+                membership.getClock(),
+                group);
         ArchiveService service = new ArchiveService(
                 nodeId,
                 group,

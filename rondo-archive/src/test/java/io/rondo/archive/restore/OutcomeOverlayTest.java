@@ -2,6 +2,7 @@ package io.rondo.archive.restore;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rondo.archive.format.WriteSource;
 import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Write;
 import java.util.ArrayList;
@@ -9,20 +10,27 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class OutcomeOverlayTest {
     private static final int KEY_COUNT = 40;
 
+    private static WriteSource createSource(List<Write> writes) {
+        return visitor -> {
+            for (Write write : writes) {
+                visitor.visitWrite(write);
+            }
+        };
+    }
+
     @ParameterizedTest
     @ValueSource(longs = {0, 300, Long.MAX_VALUE})
-    void mergedRowsEqualRowsWithWritesAppliedInOrder(long maxBytes) {
+    void mergedRowsEqualRowsWithWritesAppliedInOrder(long maxBytes) throws Exception {
         SplittableRandom random = new SplittableRandom(1);
         for (int round = 0; round < 2000; round++) {
             NavigableMap<byte[], byte[]> expected = new TreeMap<>(Keys.ORDER);
-            for (byte key = 0; key < KEY_COUNT; key++) {
+            for (byte key = 0; key < KEY_COUNT; key += (byte) random.nextInt(1, 4)) {
                 expected.put(new byte[] {key}, new byte[] {-1});
             }
             NavigableMap<byte[], byte[]> initial = new TreeMap<>(expected);
@@ -37,25 +45,21 @@ class OutcomeOverlayTest {
                 write.applyTo(expected);
                 writes.add(write);
             }
-            NavigableMap<byte[], byte[]> merged = new TreeMap<>(Keys.ORDER);
-            byte[] startKey = new byte[0];
-            while (startKey != null) {
-                OutcomeOverlay overlay = new OutcomeOverlay(startKey, maxBytes);
-                for (Write write : writes) {
-                    overlay.addWrite(write);
-                    assertThat((long) overlay.getRows().size()).isLessThanOrEqualTo(Math.max(1, maxBytes / 80));
-                }
-                Stream.concat(
-                                initial.entrySet().stream()
-                                        .filter(row -> overlay.coversKey(row.getKey())
-                                                && !overlay.supersedesKey(row.getKey())),
-                                overlay.getRows().entrySet().stream())
-                        .forEach(row -> assertThat(merged.put(row.getKey(), row.getValue()))
-                                .isNull());
-                startKey = overlay.getEndKey();
+            OutcomeOverlay overlay = new OutcomeOverlay(new byte[0], maxBytes);
+            for (Write write : writes) {
+                overlay.addWrite(write);
+                assertThat((long) overlay.getRows().size()).isLessThanOrEqualTo(Math.max(1, maxBytes / 80));
             }
-            assertThat(merged.keySet()).containsExactlyElementsOf(expected.keySet());
-            assertThat(merged.values()).containsExactlyElementsOf(expected.values());
+            List<Write.Put> merged = new ArrayList<>();
+            RowMerger.mergeRows(
+                    createSource(initial.entrySet().stream()
+                            .<Write>map(row -> new Write.Put(row.getKey(), row.getValue()))
+                            .toList()),
+                    createSource(writes),
+                    maxBytes,
+                    merged::add);
+            assertThat(merged).map(Write.Put::key).containsExactlyElementsOf(expected.keySet());
+            assertThat(merged).map(Write.Put::value).containsExactlyElementsOf(expected.values());
         }
     }
 }

@@ -169,8 +169,12 @@ public final class AdminClient {
         try {
             if (request != null) {
                 connection.setDoOutput(true);
-                connection.setRequestProperty("Content-Type", "application/json");
-                writeBody(connection, Json.MAPPER.writeValueAsBytes(request), timeout);
+                connection.setRequestProperty(
+                        "Content-Type", request instanceof byte[] ? "application/octet-stream" : "application/json");
+                writeBody(
+                        connection,
+                        request instanceof byte[] bytes ? bytes : Json.MAPPER.writeValueAsBytes(request),
+                        timeout);
             }
             int code = connection.getResponseCode();
             byte[] body;

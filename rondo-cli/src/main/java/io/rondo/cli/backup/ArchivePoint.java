@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.rondo.archive.catalog.Catalog;
 import io.rondo.archive.catalog.CatalogLoader;
 import io.rondo.archive.catalog.RangePlan;
+import io.rondo.archive.catalog.RestoreHolds;
 import io.rondo.archive.format.Archive;
 import io.rondo.archive.format.UnreadableObjectException;
 import io.rondo.cql.horizon.Horizon;
@@ -16,14 +17,11 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.atomic.AtomicReference;
 
 /** One point of an archive. Its plans follow the merges of a live archive, and avoid the objects that have proved unreadable. Thread-safe. */
 final class ArchivePoint {
-    /** Fewer, larger jobs read the indexes of the segments less often, but repeat more after a failure. */
-    private static final int JOBS_PER_THREAD = 4;
-
-    private static final long TARGET_JOB_BYTES = 256 << 20;
 
     /** Runs one job to its end. */
     @FunctionalInterface
@@ -61,41 +59,39 @@ final class ArchivePoint {
     }
 
     /** Divides {@code ranges} into jobs, and runs them. */
-    Total runJobs(String phaseName, BitSet ranges, RangeRunner runner, JobRunner jobRunner)
+    Total runJobs(String phaseName, BitSet ranges, int alignment, RangeRunner runner, JobRunner jobRunner)
             throws IOException, InterruptedException {
-        List<List<Integer>> groups =
-                groupRanges(ranges, Math.ceilDiv(ranges.cardinality(), JOBS_PER_THREAD * runner.parallelism()));
+
         AtomicReference<Total> total = new AtomicReference<>(new Total(0, Horizon.EMPTY));
-        runner.runTasks(phaseName, groups.stream().mapToInt(List::size).toArray(), jobIndex -> {
-            JobResult result = readWithOtherObjects(current -> {
-                List<RangePlan> plans = new ArrayList<>();
-                for (int range : groups.get(jobIndex)) {
-                    plans.add(current.createPlan(range, micros));
-                }
-                JobResult answer = jobRunner.runJob(jobIndex, plans);
-                if (!answer.unreadableKey().isEmpty()) {
-                    throw new UnreadableObjectException(answer.unreadableKey(), answer.message());
-                }
-                return answer;
-            });
-            total.updateAndGet(sum -> new Total(
-                    sum.byteCount() + result.byteCount(), sum.horizon().merge(result.horizon())));
-        });
+        runner.runJobs(
+                phaseName,
+                ranges,
+                alignment,
+                range -> catalog.createPlan(range, micros).countBaseBytes(),
+                (jobIndex, jobRanges) -> {
+                    JobResult result = readWithOtherObjects(current -> {
+                        List<RangePlan> plans = new ArrayList<>();
+                        for (int range : jobRanges) {
+                            plans.add(current.createPlan(range, micros));
+                        }
+                        return checkReadable(jobRunner.runJob(jobIndex, plans));
+                    });
+                    total.updateAndGet(sum -> new Total(
+                            sum.byteCount() + result.countBytes(), sum.horizon().merge(result.horizon())));
+                });
         return requireNonNull(total.get());
     }
 
-    private List<List<Integer>> groupRanges(BitSet ranges, int maxRangeCount) throws IOException {
-        List<List<Integer>> groups = new ArrayList<>();
-        long byteCount = 0;
-        for (int range : ranges.stream().toArray()) {
-            if (groups.isEmpty() || groups.getLast().size() == maxRangeCount || byteCount >= TARGET_JOB_BYTES) {
-                groups.add(new ArrayList<>());
-                byteCount = 0;
-            }
-            groups.getLast().add(range);
-            byteCount += catalog.createPlan(range, micros).countBaseBytes();
+    static JobResult checkReadable(JobResult result) throws UnreadableObjectException {
+        if (!result.unreadableKey().isEmpty()) {
+            throw new UnreadableObjectException(result.unreadableKey(), result.message());
         }
-        return groups;
+        return result;
+    }
+
+    /** See {@link RestoreHolds#addHold}. */
+    boolean addHold(UUID restoreId) throws IOException {
+        return new RestoreHolds(archive).addHold(restoreId, micros, catalog);
     }
 
     /** Ends, because each failure excludes one more object, until the catalog refuses the point. */

@@ -1,26 +1,26 @@
 package io.rondo.cli.backup;
 
-import static java.util.Objects.requireNonNullElse;
-
 import io.rondo.archive.catalog.Catalog;
 import io.rondo.archive.catalog.CatalogLoader;
 import io.rondo.archive.catalog.RangePlan;
 import io.rondo.archive.format.Archive;
 import io.rondo.cli.api.AdminClient;
+import io.rondo.cli.backup.RestoreRecord.Definition;
 import io.rondo.cql.Murmur3Partitioner;
 import io.rondo.cql.horizon.Horizon;
 import io.rondo.cql.row.Partition;
 import io.rondo.cql.schema.Schema;
 import io.rondo.cql.schema.Table;
 import io.rondo.membership.state.Address;
+import io.rondo.protocol.ring.Ranges;
 import io.rondo.server.backup.BackupMetadata;
+import io.rondo.server.backup.RowBatcher;
 import io.rondo.server.backup.TimeShift;
-import io.rondo.server.format.Json;
 import io.rondo.server.restore.FinishTableRequest;
 import io.rondo.server.restore.JobRequest;
+import io.rondo.server.restore.JobRequest.Mode;
 import io.rondo.server.restore.JobResult;
 import io.rondo.server.restore.RestoreJob;
-import io.rondo.server.restore.RestoreProgress;
 import io.rondo.server.restore.RestoredTables;
 import io.rondo.server.restore.RowSelection;
 import io.rondo.server.restore.TableRequest;
@@ -29,9 +29,13 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
-import java.util.function.Supplier;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -48,11 +52,7 @@ public final class ArchiveRestore implements AutoCloseable {
      */
     public record Summary(UUID clusterId, String time, long rowBytes) {}
 
-    /** What every run of one restore must share. */
-    record Definition(UUID clusterId, String time, long pointMicros, TimeShift shift, String selectionDigest) {}
-
     private static final Duration RECENT_TIME = Duration.ofSeconds(15);
-    private static final byte[] NO_BYTES = new byte[0];
 
     private final String location;
     private final String keyFile;
@@ -77,8 +77,12 @@ public final class ArchiveRestore implements AutoCloseable {
         ArchivePoint.Total total = point.runJobs(
                 "Verifying objects",
                 selectRanges(selection),
+                1,
                 runner,
-                (_, plans) -> new RestoreJob(createRequest(point, plans, selection, null), _ -> {}).runJob());
+                (_, plans) -> new RestoreJob(
+                                createRequest(UUID.randomUUID(), point, plans, selection, TimeShift.NONE, Mode.VERIFY),
+                                new RowBatcher(_ -> {}))
+                        .runJob());
         return new Summary(archive.getClusterId(), formatTime(point), total.byteCount());
     }
 
@@ -86,76 +90,99 @@ public final class ArchiveRestore implements AutoCloseable {
         RestoreTarget target = new RestoreTarget(client, contact);
         RestoreTarget.Snapshot snapshot = target.readSnapshot();
         boolean hasSchema = snapshot.metadata().schema().length > 0;
-        Definition definition = findDefinition(target, Partition.NO_TABLE, "");
+        RestoreRecord record = new RestoreRecord(target, Partition.NO_TABLE, archive.getClusterId(), "");
+        Definition definition = record.findDefinition(this::hasSameTime);
         if (hasSchema
                 && (definition == null || !snapshot.metadata().decodeSchema().isRestoring())) {
             throw new IOException(
                     "the cluster has or had a schema; restore into a newly created cluster, or pass --table");
         }
         ArchivePoint point = openPoint(definition);
-        BackupMetadata metadata = point.readMetadata();
-        if (metadata.decodeSchema().isRestoring()) {
-            throw new IOException(
-                    "the archived cluster was itself being restored at " + formatTime(point) + "; choose a later time");
-        }
-        RowSelection selection = selectAllRows(metadata);
-        if (definition == null || !hasSchema) {
-            Horizon horizon = verifyOnNodes(target, point, selection).horizon();
-            snapshot = target.readSnapshot();
-            definition = saveDefinition(target, Partition.NO_TABLE, createDefinition(point, metadata, snapshot, ""));
-            target.startRestore(metadata, horizon, point.micros, snapshot);
-        }
-        try {
-            Summary summary = writeRows(target, point, selection, definition);
-            target.finishRestore(runner, snapshot);
-            return summary;
-        } catch (IOException e) {
-            throw createResumableFailure(e);
+        try (PointHold hold =
+                new PointHold(point, target.clusterId.toString(), definition != null, runner.progress())) {
+            BackupMetadata metadata = point.readMetadata();
+            if (metadata.decodeSchema().isRestoring()) {
+                throw new IOException("the archived cluster was itself being restored at " + formatTime(point)
+                        + "; choose a later time");
+            }
+            RowSelection selection = selectAllRows(metadata);
+            if (definition == null || !hasSchema) {
+                Horizon horizon = verifyOnNodes(target, point, selection).horizon();
+                snapshot = target.readSnapshot();
+                hold.setTargetIncomplete(true);
+                definition = saveDefinition(record, point, metadata, snapshot);
+                target.startRestore(metadata, horizon, point.micros, snapshot);
+            }
+            try {
+                ReplicaImporter importer = new ReplicaImporter(
+                        target,
+                        archive.getRanges(),
+                        new Ranges(snapshot.metadata().dataRangeCount()),
+                        runner);
+                Summary summary = writeRows(record, point, selection, definition, importer);
+                target.finishRestore(runner, snapshot);
+                hold.setTargetIncomplete(false);
+                return summary;
+            } catch (IOException e) {
+                throw RestoreRecord.createResumableFailure(e);
+            }
         }
     }
 
+    /** The rows are committed, because the live cluster's own archive and backups need them as outcomes. */
     public Summary restoreTable(AdminClient client, Address contact, TableSelection tables)
             throws IOException, InterruptedException {
         RestoreTarget target = new RestoreTarget(client, contact);
         Schema liveSchema = target.readSnapshot().metadata().decodeSchema();
         Table existing = findTable(liveSchema, tables.target());
         Definition definition = existing != null && RestoredTables.isIncomplete(existing)
-                ? findDefinition(target, existing.id(), tables.computeDigest())
+                ? new RestoreRecord(target, existing.id(), archive.getClusterId(), tables.computeDigest())
+                        .findDefinition(this::hasSameTime)
                 : null;
         ArchivePoint point = openPoint(definition);
-        BackupMetadata metadata = point.readMetadata();
-        Table source = findTable(metadata.decodeSchema(), tables.source());
-        if (source == null) {
-            throw new IOException("table " + tables.source() + " did not exist at " + formatTime(point));
-        }
-        List<byte[]> partitionKeys = tables.serializePartitionKeys(source);
-        TableRequest request =
-                tables.createRequest(metadata, definition == null ? formatTime(point) : definition.time());
-        try {
-            var _ = RestoredTables.createTable(liveSchema, request, 0);
-        } catch (IllegalArgumentException e) {
-            throw new IOException(e.getMessage(), e);
-        }
-        if (definition == null) {
-            var _ = verifyOnNodes(
-                    target, point, new RowSelection(Set.of(source.id()), Partition.NO_TABLE, partitionKeys));
-        }
-        target.sendStep(0, "create-table", request);
-        try {
-            RestoreTarget.Snapshot snapshot = target.readSnapshot();
-            Table table = findTable(snapshot.metadata().decodeSchema(), tables.target());
-            if (table == null) {
-                throw new IOException("table " + tables.target() + " was dropped");
+        try (PointHold hold =
+                new PointHold(point, target.clusterId + "/" + tables.target(), definition != null, runner.progress())) {
+            BackupMetadata metadata = point.readMetadata();
+            Table source = findTable(metadata.decodeSchema(), tables.source());
+            if (source == null) {
+                throw new IOException("table " + tables.source() + " did not exist at " + formatTime(point));
             }
-            definition = saveDefinition(
-                    target, table.id(), createDefinition(point, metadata, snapshot, tables.computeDigest()));
-            Summary summary = writeRows(
-                    target, point, new RowSelection(Set.of(source.id()), table.id(), partitionKeys), definition);
-            target.sendStep(0, "finish-table", new FinishTableRequest(table.id()));
-            target.drainRanges(runner, snapshot);
-            return summary;
-        } catch (IOException e) {
-            throw createResumableFailure(e);
+            List<byte[]> partitionKeys = tables.serializePartitionKeys(source);
+            TableRequest request =
+                    tables.createRequest(metadata, definition == null ? formatTime(point) : definition.time());
+            try {
+                var _ = RestoredTables.createTable(liveSchema, request, 0);
+            } catch (IllegalArgumentException e) {
+                throw new IOException(e.getMessage(), e);
+            }
+            if (definition == null) {
+                var _ = verifyOnNodes(
+                        target, point, new RowSelection(Set.of(source.id()), Partition.NO_TABLE, partitionKeys));
+            }
+            hold.setTargetIncomplete(true);
+            target.sendStep(0, "create-table", request);
+            try {
+                RestoreTarget.Snapshot snapshot = target.readSnapshot();
+                Table table = findTable(snapshot.metadata().decodeSchema(), tables.target());
+                if (table == null) {
+                    throw new IOException("table " + tables.target() + " was dropped");
+                }
+                RestoreRecord record =
+                        new RestoreRecord(target, table.id(), archive.getClusterId(), tables.computeDigest());
+                definition = saveDefinition(record, point, metadata, snapshot);
+                Summary summary = writeRows(
+                        record,
+                        point,
+                        new RowSelection(Set.of(source.id()), table.id(), partitionKeys),
+                        definition,
+                        null);
+                target.sendStep(0, "finish-table", new FinishTableRequest(table.id()));
+                hold.setTargetIncomplete(false);
+                target.drainRanges(runner, snapshot);
+                return summary;
+            } catch (IOException e) {
+                throw RestoreRecord.createResumableFailure(e);
+            }
         }
     }
 
@@ -192,48 +219,16 @@ public final class ArchiveRestore implements AutoCloseable {
         return (time == null ? point.getTime() : time).toString();
     }
 
-    private Definition createDefinition(
-            ArchivePoint point, BackupMetadata source, RestoreTarget.Snapshot snapshot, String selectionDigest) {
+    private boolean hasSameTime(Definition stored) {
+        return time == null || time.toString().equals(stored.time());
+    }
+
+    private Definition saveDefinition(
+            RestoreRecord record, ArchivePoint point, BackupMetadata source, RestoreTarget.Snapshot snapshot)
+            throws IOException, InterruptedException {
         TimeShift shift = TimeShift.create(
                 source, point.micros, source.calendarMicros(), snapshot.metadata(), snapshot.wallClockMicros());
-        return new Definition(archive.getClusterId(), formatTime(point), point.micros, shift, selectionDigest);
-    }
-
-    /** That of an earlier run, or null. Fails if that run has restored something else. */
-    private @Nullable Definition findDefinition(RestoreTarget target, int tableId, String selectionDigest)
-            throws IOException, InterruptedException {
-        byte[] encoded = updateProgress(target, new RestoreProgress(tableId, NO_BYTES, NO_BYTES))
-                .definition();
-        if (encoded.length == 0) {
-            return null;
-        }
-        Definition stored = Json.MAPPER.readValue(encoded, Definition.class);
-        checkDefinition(stored, selectionDigest, time == null || time.toString().equals(stored.time()));
-        return stored;
-    }
-
-    /** Returns the definition of the first run, which may be a concurrent one. */
-    private Definition saveDefinition(RestoreTarget target, int tableId, Definition definition)
-            throws IOException, InterruptedException {
-        Definition stored = Json.MAPPER.readValue(
-                updateProgress(target, new RestoreProgress(tableId, Json.encodeLine(definition), NO_BYTES))
-                        .definition(),
-                Definition.class);
-        checkDefinition(stored, definition.selectionDigest(), stored.pointMicros() == definition.pointMicros());
-        return stored;
-    }
-
-    private void checkDefinition(Definition stored, String selectionDigest, boolean hasSameTime) throws IOException {
-        if (!hasSameTime
-                || !stored.clusterId().equals(archive.getClusterId())
-                || !stored.selectionDigest().equals(selectionDigest)) {
-            throw new IOException(
-                    "the target has another restore, of cluster %s as of %s; repeat that command to resume it, or choose a new %s"
-                            .formatted(
-                                    stored.clusterId(),
-                                    stored.time(),
-                                    selectionDigest.isEmpty() ? "cluster" : "table"));
-        }
+        return record.saveDefinition(formatTime(point), point.micros, Map.of(point.micros, shift));
     }
 
     private ArchivePoint.Total verifyOnNodes(RestoreTarget target, ArchivePoint point, RowSelection selection)
@@ -241,54 +236,86 @@ public final class ArchiveRestore implements AutoCloseable {
         return point.runJobs(
                 "Verifying objects",
                 selectRanges(selection),
+                1,
                 scaleToCluster(target),
-                (jobIndex, plans) -> runOnNode(target, jobIndex, () -> createRequest(point, plans, selection, null)));
+                (jobIndex, plans) -> runOnAnyNode(
+                        target,
+                        jobIndex,
+                        jobId -> createRequest(jobId, point, plans, selection, TimeShift.NONE, Mode.VERIFY)));
     }
 
-    private Summary writeRows(RestoreTarget target, ArchivePoint point, RowSelection selection, Definition definition)
+    private Summary writeRows(
+            RestoreRecord record,
+            ArchivePoint point,
+            RowSelection selection,
+            Definition definition,
+            @Nullable ReplicaImporter importer)
             throws IOException, InterruptedException {
-        byte[] encoded = Json.encodeLine(definition);
-        BitSet ranges = selectRanges(selection);
-        ranges.andNot(
-                BitSet.valueOf(updateProgress(target, new RestoreProgress(selection.newTableId(), NO_BYTES, NO_BYTES))
-                        .finishedRanges()));
-        ArchivePoint.Total total =
-                point.runJobs("Restoring rows", ranges, scaleToCluster(target), (jobIndex, plans) -> {
-                    JobResult result = runOnNode(
-                            target, jobIndex, () -> createRequest(point, plans, selection, definition.shift()));
-                    if (result.unreadableKey().isEmpty()) {
-                        var _ = updateProgress(
-                                target,
-                                new RestoreProgress(
-                                        selection.newTableId(),
-                                        encoded,
-                                        collectRanges(plans).toByteArray()));
-                    }
-                    return result;
-                });
+        TimeShift shift = definition.getShift(point.micros);
+        ArchivePoint.JobRunner jobRunner = (jobIndex, plans) -> {
+            Optional<JobResult> imported = importer == null
+                    ? Optional.empty()
+                    : tryImport(
+                            importer,
+                            plans,
+                            (jobId, heldPlans) ->
+                                    createRequest(jobId, point, heldPlans, selection, shift, Mode.IMPORT));
+            JobResult result = imported.isPresent()
+                    ? imported.get()
+                    : ArchivePoint.checkReadable(runOnAnyNode(
+                            record.target(),
+                            jobIndex,
+                            jobId -> createRequest(jobId, point, plans, selection, shift, Mode.COMMIT)));
+            record.addFinishedRanges(definition, listRanges(plans));
+            return result;
+        };
+        ArchivePoint.Total total = point.runJobs(
+                "Restoring rows",
+                record.removeFinishedRanges(selectRanges(selection)),
+                importer == null ? 1 : importer.getAlignment(),
+                scaleToCluster(record.target()),
+                jobRunner);
         return new Summary(archive.getClusterId(), definition.time(), total.byteCount());
+    }
+
+    /** Each replica reads the objects of its own ranges. */
+    private static Optional<JobResult> tryImport(
+            ReplicaImporter importer, List<RangePlan> plans, BiFunction<UUID, List<RangePlan>, JobRequest> requests)
+            throws IOException, InterruptedException {
+        return importer.tryImport(listRanges(plans), replicas -> {
+            Map<Integer, Long> byteCountsByRange = new ConcurrentHashMap<>();
+            RangeRunner.runConcurrently(replicas.size(), index -> {
+                ReplicaImporter.Replica replica = replicas.get(index);
+                List<RangePlan> heldPlans = plans.stream()
+                        .filter(plan -> importer.needsRange(replica, plan.range()))
+                        .toList();
+                JobResult result =
+                        awaitJob(replica.client(), replica.address(), requests.apply(replica.importId(), heldPlans));
+                byteCountsByRange.putAll(ArchivePoint.checkReadable(result).byteCountsByRange());
+            });
+            return new JobResult(true, byteCountsByRange, Horizon.EMPTY, "", "");
+        });
     }
 
     private RangeRunner scaleToCluster(RestoreTarget target) {
         return runner.withParallelism(runner.parallelism() * target.getNodeCount());
     }
 
-    /** A null {@code shift} requests a dry run. */
     private JobRequest createRequest(
-            ArchivePoint point, List<RangePlan> plans, RowSelection selection, @Nullable TimeShift shift) {
-        BitSet ranges = collectRanges(plans);
+            UUID jobId, ArchivePoint point, List<RangePlan> plans, RowSelection selection, TimeShift shift, Mode mode) {
+        Set<Integer> ranges = Set.copyOf(listRanges(plans));
         List<byte[]> partitionKeys = selection.partitionKeys().stream()
-                .filter(key -> ranges.get(findRange(key)))
+                .filter(key -> ranges.contains(findRange(key)))
                 .toList();
         return new JobRequest(
-                UUID.randomUUID(),
+                jobId,
                 location,
                 keyFile,
                 point.micros,
                 plans,
                 new RowSelection(selection.tableIds(), selection.newTableId(), partitionKeys),
-                requireNonNullElse(shift, TimeShift.NONE),
-                shift == null,
+                shift,
+                mode,
                 runner.parallelism());
     }
 
@@ -317,39 +344,28 @@ public final class ArchiveRestore implements AutoCloseable {
                 List.of());
     }
 
-    private static JobResult runOnNode(RestoreTarget target, int jobIndex, Supplier<JobRequest> requests)
-            throws IOException, InterruptedException {
-        return target.nodes.runWithRetries(jobIndex, node -> {
-            JobRequest request = requests.get();
-            JobResult result;
-            do {
-                result = target.client.sendRequest(node, "restore/job", request, JobResult.class);
-            } while (!result.isFinished() && !Thread.currentThread().isInterrupted());
-            if (!result.isFinished()) {
-                throw new InterruptedException();
-            }
-            return result;
-        });
-    }
-
-    private static RestoreProgress updateProgress(RestoreTarget target, RestoreProgress progress)
+    private static JobResult runOnAnyNode(RestoreTarget target, int jobIndex, Function<UUID, JobRequest> requests)
             throws IOException, InterruptedException {
         return target.nodes.runWithRetries(
-                0, node -> target.client.sendRequest(node, "restore/progress", progress, RestoreProgress.class));
+                jobIndex, node -> awaitJob(target.client, node, requests.apply(UUID.randomUUID())));
     }
 
-    private static BitSet collectRanges(List<RangePlan> plans) {
-        BitSet ranges = new BitSet();
-        plans.forEach(plan -> ranges.set(plan.range()));
-        return ranges;
+    private static JobResult awaitJob(AdminClient client, Address node, JobRequest request)
+            throws IOException, InterruptedException {
+        while (!Thread.interrupted()) {
+            JobResult result = client.sendRequest(node, "restore/job", request, JobResult.class);
+            if (result.isFinished()) {
+                return result;
+            }
+        }
+        throw new InterruptedException();
+    }
+
+    private static List<Integer> listRanges(List<RangePlan> plans) {
+        return plans.stream().map(RangePlan::range).toList();
     }
 
     private static @Nullable Table findTable(Schema schema, TableSelection.Name name) {
         return schema.findTable(name.keyspace(), name.table());
-    }
-
-    private static IOException createResumableFailure(IOException cause) {
-        return new IOException(
-                "the restore is incomplete, and resumes if you repeat the command: " + cause.getMessage(), cause);
     }
 }

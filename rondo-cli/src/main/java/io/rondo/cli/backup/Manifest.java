@@ -40,11 +40,13 @@ public record Manifest(
         long byteCount = ranges.stream()
                 .mapToLong(files -> files.rows().byteCount() + files.outcomes().byteCount())
                 .sum();
-        return "%d bytes of cluster %s as of %s"
-                .formatted(
-                        byteCount,
-                        clusterId,
-                        Instant.EPOCH.plus(Timestamp.toClusterMicros(pointMicros), ChronoUnit.MICROS));
+        return "%d bytes of cluster %s as of %s".formatted(byteCount, clusterId, formatTime());
+    }
+
+    String formatTime() {
+        return Instant.EPOCH
+                .plus(Timestamp.toClusterMicros(pointMicros), ChronoUnit.MICROS)
+                .toString();
     }
 
     static Manifest read(Path directory) throws IOException {

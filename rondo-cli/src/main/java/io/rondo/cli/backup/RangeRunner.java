@@ -4,6 +4,9 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.Writer;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
 import java.util.concurrent.CompletionService;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
@@ -19,10 +22,27 @@ public record RangeRunner(int parallelism, PrintWriter progress) {
     private static final Duration REPORT_INTERVAL = Duration.ofSeconds(5);
     private static final Duration POLL_INTERVAL = Duration.ofSeconds(2);
 
+    /** Fewer, larger jobs read the indexes of an archive's segments less often, but repeat more after a failure. */
+    private static final int JOBS_PER_THREAD = 4;
+
+    private static final long TARGET_JOB_BYTES = 256 << 20;
+
     /** The work on one range. */
     @FunctionalInterface
     interface RangeTask {
         void processRange(int range) throws IOException, InterruptedException;
+    }
+
+    /** The work on several ranges. */
+    @FunctionalInterface
+    interface Job {
+        void processRanges(int jobIndex, List<Integer> ranges) throws IOException, InterruptedException;
+    }
+
+    /** Estimates the size of a range. */
+    @FunctionalInterface
+    interface RangeSizer {
+        long countBytes(int range) throws IOException;
     }
 
     RangeRunner withParallelism(int count) {
@@ -34,8 +54,40 @@ public record RangeRunner(int parallelism, PrintWriter progress) {
         runTasks(phaseName, IntStream.generate(() -> 1).limit(rangeCount).toArray(), task);
     }
 
-    /** The same for tasks of several ranges each. {@code task} receives an index of {@code rangeCounts}. */
-    void runTasks(String phaseName, int[] rangeCounts, RangeTask task) throws IOException, InterruptedException {
+    /**
+     * Divides {@code ranges} into jobs of consecutive ones, and runs those.
+     *
+     * @param alignment ranges with the same quotient by it share a job
+     */
+    void runJobs(String phaseName, BitSet ranges, int alignment, RangeSizer sizer, Job job)
+            throws IOException, InterruptedException {
+        int maxRangeCount = Math.ceilDiv(ranges.cardinality(), JOBS_PER_THREAD * parallelism);
+        List<List<Integer>> groups = new ArrayList<>();
+        long byteCount = 0;
+        for (int range : ranges.stream().toArray()) {
+            if (groups.isEmpty()
+                    || ((groups.getLast().size() >= maxRangeCount || byteCount >= TARGET_JOB_BYTES)
+                            && range / alignment != groups.getLast().getLast() / alignment)) {
+                groups.add(new ArrayList<>());
+                byteCount = 0;
+            }
+            groups.getLast().add(range);
+            byteCount += sizer.countBytes(range);
+        }
+        runTasks(
+                phaseName,
+                groups.stream().mapToInt(List::size).toArray(),
+                jobIndex -> job.processRanges(jobIndex, groups.get(jobIndex)));
+    }
+
+    /** Runs {@code task} for the indexes below {@code taskCount} at once, without reports. */
+    static void runConcurrently(int taskCount, RangeTask task) throws IOException, InterruptedException {
+        new RangeRunner(taskCount, new PrintWriter(Writer.nullWriter())).runPhase("", taskCount, task);
+    }
+
+    /** {@code task} receives an index of {@code rangeCounts}. */
+    private void runTasks(String phaseName, int[] rangeCounts, RangeTask task)
+            throws IOException, InterruptedException {
         ExecutorService executor = Executors.newFixedThreadPool(parallelism);
         try {
             CompletionService<Integer> completions = new ExecutorCompletionService<>(executor);

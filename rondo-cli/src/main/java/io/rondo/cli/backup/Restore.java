@@ -6,10 +6,12 @@ import io.rondo.archive.format.WriteSource;
 import io.rondo.archive.restore.RowMerger;
 import io.rondo.cli.api.AdminClient;
 import io.rondo.cql.horizon.Horizon;
+import io.rondo.cql.row.Partition;
 import io.rondo.cql.schema.SchemaCodec;
 import io.rondo.membership.state.Address;
 import io.rondo.membership.state.ClusterState;
 import io.rondo.protocol.backup.WriteBlocks;
+import io.rondo.protocol.ring.Ranges;
 import io.rondo.protocol.row.Write;
 import io.rondo.server.backup.BackupMetadata;
 import io.rondo.server.backup.RestoreRequest;
@@ -17,8 +19,13 @@ import io.rondo.server.backup.RowBatcher;
 import io.rondo.server.backup.TimeShift;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.BitSet;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.IntFunction;
 
 /**
  * One restore. Each key is written with its final value alone, because a write that has timed out may still be applied
@@ -57,29 +64,108 @@ public final class Restore {
     public Manifest restoreBackup() throws IOException, InterruptedException {
         Manifest manifest = verifyBackup(directory, runner);
         RestoreTarget target = new RestoreTarget(unboundClient, contact);
-        Horizon horizon = readHorizon(manifest);
         RestoreTarget.Snapshot snapshot = target.readSnapshot();
-        long highestPointMicros = manifest.ranges().stream()
-                .mapToLong(Manifest.RangeFiles::pointMicros)
-                .max()
-                .orElseThrow();
-        target.startRestore(addIdCutoff(manifest, snapshot.wallClockMicros()), horizon, highestPointMicros, snapshot);
+        RestoreRecord record = new RestoreRecord(target, Partition.NO_TABLE, manifest.clusterId(), "");
+        RestoreRecord.Definition definition = startOrResume(manifest, record, snapshot);
         try {
-            runner.runPhase("Restoring rows", manifest.ranges().size(), range -> {
-                TimeShift shift = TimeShift.create(
-                        manifest.metadata(),
-                        manifest.ranges().get(range).pointMicros(),
-                        manifest.wallClockMicros(),
-                        snapshot.metadata(),
-                        snapshot.wallClockMicros());
-                restoreRange(target, range, shift);
-            });
+            writeRows(
+                    manifest, record, definition, new Ranges(snapshot.metadata().dataRangeCount()));
             target.finishRestore(runner, snapshot);
         } catch (IOException e) {
-            throw new IOException(
-                    "the restore is incomplete; erase the cluster and restore again: " + e.getMessage(), e);
+            throw RestoreRecord.createResumableFailure(e);
         }
         return manifest;
+    }
+
+    private RestoreRecord.Definition startOrResume(
+            Manifest manifest, RestoreRecord record, RestoreTarget.Snapshot initial)
+            throws IOException, InterruptedException {
+        if (initial.metadata().schema().length > 0) {
+            RestoreRecord.Definition resumed = initial.metadata().decodeSchema().isRestoring()
+                    ? record.findDefinition(stored -> stored.pointMicros() == manifest.pointMicros())
+                    : null;
+            if (resumed == null) {
+                throw new IOException("the cluster has or had a schema; restore into a newly created cluster");
+            }
+            runner.progress().println("Resuming the restore as of " + resumed.time());
+            return resumed;
+        }
+        Horizon horizon = readHorizon(manifest);
+        RestoreTarget.Snapshot snapshot = record.target().readSnapshot();
+        SortedMap<Long, TimeShift> shiftsByPoint = new TreeMap<>();
+        for (Manifest.RangeFiles files : manifest.ranges()) {
+            shiftsByPoint.computeIfAbsent(
+                    files.pointMicros(),
+                    pointMicros -> TimeShift.create(
+                            manifest.metadata(),
+                            pointMicros,
+                            manifest.wallClockMicros(),
+                            snapshot.metadata(),
+                            snapshot.wallClockMicros()));
+        }
+        RestoreRecord.Definition definition =
+                record.saveDefinition(manifest.formatTime(), manifest.pointMicros(), shiftsByPoint);
+        record.target()
+                .startRestore(
+                        addIdCutoff(manifest, snapshot.wallClockMicros()), horizon, shiftsByPoint.lastKey(), snapshot);
+        return definition;
+    }
+
+    private void writeRows(
+            Manifest manifest, RestoreRecord record, RestoreRecord.Definition definition, Ranges targetRanges)
+            throws IOException, InterruptedException {
+        ReplicaImporter importer = new ReplicaImporter(
+                record.target(), new Ranges(manifest.ranges().size()), targetRanges, runner);
+        IntFunction<TimeShift> shifts =
+                range -> definition.getShift(manifest.ranges().get(range).pointMicros());
+        BitSet allRanges = new BitSet();
+        allRanges.set(0, manifest.ranges().size());
+        runner.runJobs(
+                "Restoring rows",
+                record.removeFinishedRanges(allRanges),
+                importer.getAlignment(),
+                range -> manifest.ranges().get(range).rows().byteCount(),
+                (jobIndex, ranges) -> {
+                    if (!tryImport(importer, ranges, shifts)) {
+                        commitRows(record.target(), jobIndex, ranges, shifts);
+                    }
+                    record.addFinishedRanges(definition, ranges);
+                });
+    }
+
+    private boolean tryImport(ReplicaImporter importer, List<Integer> ranges, IntFunction<TimeShift> shifts)
+            throws IOException, InterruptedException {
+        ReplicaImporter.RowSender<Boolean> sender = replicas -> {
+            for (int range : ranges) {
+                List<ReplicaImporter.Replica> receivers = replicas.stream()
+                        .filter(replica -> importer.needsRange(replica, range))
+                        .toList();
+                readRows(range, shifts.apply(range), rows -> {
+                    byte[] block = WriteBlocks.encode(rows);
+                    for (ReplicaImporter.Replica receiver : receivers) {
+                        receiver.sendRows(block);
+                    }
+                });
+            }
+            RangeRunner.runConcurrently(
+                    replicas.size(), index -> replicas.get(index).sendStep("finish-import"));
+            return true;
+        };
+        return importer.tryImport(ranges, sender).isPresent();
+    }
+
+    /** Sends the batches of rows to the nodes in turn. */
+    private void commitRows(
+            RestoreTarget target, int firstNodeIndex, List<Integer> ranges, IntFunction<TimeShift> shifts)
+            throws IOException, InterruptedException {
+        AtomicInteger nodeIndex = new AtomicInteger(firstNodeIndex);
+        for (int range : ranges) {
+            readRows(
+                    range,
+                    shifts.apply(range),
+                    rows -> target.sendStep(
+                            nodeIndex.getAndIncrement(), "write", new RestoreRequest(WriteBlocks.encode(rows))));
+        }
     }
 
     private Horizon readHorizon(Manifest manifest) throws IOException, InterruptedException {
@@ -96,12 +182,9 @@ public final class Restore {
         return requireNonNull(horizon.get());
     }
 
-    /** Sends the batches of rows to the nodes in turn. */
-    private void restoreRange(RestoreTarget target, int range, TimeShift shift)
+    private void readRows(int range, TimeShift shift, RowBatcher.BatchWriter writer)
             throws IOException, InterruptedException {
-        AtomicInteger nodeIndex = new AtomicInteger(range);
-        RowBatcher batcher = new RowBatcher(rows ->
-                target.sendStep(nodeIndex.getAndIncrement(), "write", new RestoreRequest(WriteBlocks.encode(rows))));
+        RowBatcher batcher = new RowBatcher(writer);
         RowMerger.mergeRows(
                 visitor -> BlockFile.readWrites(Manifest.getRowFile(directory, range), visitor),
                 visitor -> BlockFile.readWrites(Manifest.getOutcomeFile(directory, range), visitor),

@@ -14,12 +14,14 @@ import io.rondo.server.backup.TimeShift;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 
 /** The cluster that a restore fills, and the steps that do not depend on where the rows come from. Thread-safe. */
 final class RestoreTarget {
     /** The state of the cluster, which was read at {@code wallClockMicros}. */
     record Snapshot(BackupMetadata metadata, long wallClockMicros) {}
 
+    final UUID clusterId;
     final AdminClient client;
     final NodeSelector nodes;
 
@@ -36,6 +38,7 @@ final class RestoreTarget {
         this.client = unboundClient.bindToCluster(cluster.clusterId());
         this.nodes = new NodeSelector(addresses);
         this.contact = contact;
+        this.clusterId = cluster.clusterId();
         this.nodeCount = addresses.size();
     }
 

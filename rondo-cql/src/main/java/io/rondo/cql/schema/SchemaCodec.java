@@ -14,6 +14,7 @@ import io.rondo.cql.type.SetType;
 import io.rondo.cql.type.TupleType;
 import io.rondo.cql.type.UserType;
 import io.rondo.protocol.api.Register;
+import io.rondo.protocol.backup.RestoreCommand;
 import io.rondo.protocol.bytes.ByteReader;
 import io.rondo.protocol.bytes.ByteWriter;
 import java.util.ArrayList;
@@ -46,6 +47,12 @@ public final class SchemaCodec implements StoredValue.Codec<Schema> {
 
     /** A bit above every default TTL. Set only at the feature level of release 0.7.0. */
     private static final int HAS_CHANGE_FEED = 1 << 30;
+
+    /** Whether {@code value} is the schema of a cluster whose restore is writing rows. Its replicas may differ until that ends. */
+    public static boolean isRestoringRows(Register.Value value) {
+        return value.version() == RestoreCommand.SCHEMA_VERSION
+                && new SchemaCodec().decode(value.bytes()).isRestoring();
+    }
 
     /** Reads {@link Schema#fenceVersion}, which follows the format version, without decoding the rest of {@code value}. */
     public static long readFenceVersion(Register.Value value) {

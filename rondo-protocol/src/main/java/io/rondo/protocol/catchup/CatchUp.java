@@ -123,7 +123,9 @@ public final class CatchUp {
             if (isDeletionOnly || (needsCopy(range) && hasDiskSpace(range, false))) {
                 isNeeded = true;
                 RangeCopy copy = getOrCreateCopy(range, isDeletionOnly);
-                if (nowMicros >= copy.nextAttemptMicros && (copy.attemptCount > 0 || admit(range, heldCount))) {
+                if (nowMicros >= copy.nextAttemptMicros
+                        && !state.getCopyWriter().isIngesting(range)
+                        && (copy.attemptCount > 0 || admit(range, heldCount))) {
                     startSession(copy);
                 }
             }
@@ -185,6 +187,7 @@ public final class CatchUp {
             deletionSchedule.markFinished(range.getIndex());
         } else {
             observer.countEvent(range.hasRows() ? Event.CATCH_UP_FROM_JOURNAL : Event.CATCH_UP_FROM_SNAPSHOT);
+            state.getCopyWriter().finishCopy(range);
             learner.markComplete(range, lastChunk.complete(), lastChunk.drainedEpoch());
             watermarks.reportToAll(range);
         }

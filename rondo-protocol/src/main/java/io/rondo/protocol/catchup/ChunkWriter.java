@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * disk once. An outcome must be written after the rows that were read before it, and so waits for the open file.
  */
 final class ChunkWriter {
-    private static final int MAX_CHUNKS_PER_FILE = 1024;
+
     /** The size of the outcomes that wait for a file, in chunks. */
     private static final int MAX_DEFERRED_CHUNKS = 8;
 
@@ -86,7 +86,7 @@ final class ChunkWriter {
             storeOutcomes();
         }
         state.getCopyWriter().copyRows(changes.deletions());
-        if (file == null && Write.countBytes(changes.puts()) < settings.chunkBytes() / 2) {
+        if (file == null && Write.countBytes(changes.puts()) < RowFile.getMinBytes(settings)) {
             state.getCopyWriter().copyRows(changes.puts());
             onStored.run();
         } else {
@@ -141,7 +141,7 @@ final class ChunkWriter {
         fileBytes += blocks == null ? Write.countBytes(rows) : blocks.countBytes();
         long chunkBytes = settings.chunkBytes();
         boolean isFull =
-                fileBytes >= MAX_CHUNKS_PER_FILE * chunkBytes || deferredBytes >= MAX_DEFERRED_CHUNKS * chunkBytes;
+                fileBytes >= RowFile.getMaxBytes(settings) || deferredBytes >= MAX_DEFERRED_CHUNKS * chunkBytes;
         runAfterAppend(() -> {
             if (blocks != null) {
                 openFile.appendBlocks(blocks, startAppend(openFile));

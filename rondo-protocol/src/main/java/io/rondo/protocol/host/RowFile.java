@@ -1,5 +1,6 @@
 package io.rondo.protocol.host;
 
+import io.rondo.protocol.Settings;
 import io.rondo.protocol.row.RowBlocks;
 import io.rondo.protocol.row.Write;
 import java.util.List;
@@ -10,6 +11,16 @@ import java.util.function.LongConsumer;
  * later on the event loop, and until then only {@link #discard} may be called.
  */
 public interface RowFile {
+    /** Fewer rows are cheaper to write through the journal. */
+    static long getMinBytes(Settings settings) {
+        return settings.chunkBytes() / 2;
+    }
+
+    /** The size of the rows at which a file ends. */
+    static long getMaxBytes(Settings settings) {
+        return 1024L * settings.chunkBytes();
+    }
+
     /** Adds at least one row. All keys of a file ascend. */
     void append(List<Write.Put> rows, Runnable onWritten);
 

@@ -9,6 +9,8 @@ import io.rondo.protocol.row.KeyIntervals;
 import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Write;
 import io.rondo.protocol.txn.TokenOutcome;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.List;
 import java.util.function.LongPredicate;
 
@@ -19,6 +21,7 @@ public final class CopyWriter {
     private final JournalRecords records;
     private final Journal journal;
     private final RowStore rowStore;
+    private final IntList ingestingRanges = new IntArrayList();
 
     CopyWriter(ReplicaState state, ReplicaIndexes indexes, JournalRecords records, Journal journal, RowStore rowStore) {
         this.state = state;
@@ -54,9 +57,26 @@ public final class CopyWriter {
         }
     }
 
-    /** Adds rows of a snapshot, after the record that says that the range is incomplete without them. */
+    /** Makes a later file wait for the flush of the rows that a copy has written through the journal. */
+    public void finishCopy(RangeState range) {
+        indexes.earlierWritePositions[range.index] = records.appendRange(range);
+    }
+
+    /** Rises whenever a copy or a repair has replaced rows of {@code range}. */
+    public long getReplacedPosition(RangeState range) {
+        return indexes.earlierWritePositions[range.index];
+    }
+
+    /** Whether a file is on its way into the store. A comparison of the range's rows would miss those of the file. */
+    public boolean isIngesting(RangeState range) {
+        return ingestingRanges.contains(range.index);
+    }
+
+    /** Adds rows of a snapshot or a restore, after the record that says whether the range is incomplete without them. */
     public void ingestRows(RangeState range, RowFile file, Runnable onDurable) {
+        ingestingRanges.add(range.index);
         file.ingest(records.appendRange(range), version -> {
+            ingestingRanges.rem(range.index);
             records.appendIngestion(version);
             onDurable.run();
         });

@@ -37,6 +37,8 @@ import io.rondo.server.metrics.NodeMetrics;
 import io.rondo.server.metrics.NodeStatus;
 import io.rondo.server.restore.ArchiveRestoreService;
 import io.rondo.server.restore.FinishTableRequest;
+import io.rondo.server.restore.ImportRequest;
+import io.rondo.server.restore.ImportStep;
 import io.rondo.server.restore.JobRequest;
 import io.rondo.server.restore.RestoreProgress;
 import io.rondo.server.restore.TableRequest;
@@ -163,6 +165,14 @@ public final class AdminApi {
             case "POST /admin/restore/drain" ->
                 runRestoreOperation(service -> service.drainRange(parseBody(body, DrainRequest.class)));
             case "POST /admin/restore/end" -> runRestoreOperation(RestoreService::finishRestore);
+            case "POST /admin/restore/start-import" ->
+                runArchiveRestore(service -> service.getImports().startImport(parseBody(body, ImportRequest.class)));
+            case "POST /admin/restore/import-rows" ->
+                runArchiveRestore(service -> service.getImports().addRows(ImportStep.decode(body)));
+            case "POST /admin/restore/finish-import" ->
+                runArchiveRestore(service -> service.getImports().finishImport(ImportStep.decode(body)));
+            case "POST /admin/restore/confirm-import" ->
+                runArchiveRestore(service -> service.getImports().confirmImport(ImportStep.decode(body)));
             case "POST /admin/restore/job" ->
                 runArchiveRestore(service -> service.awaitJob(parseBody(body, JobRequest.class)));
             case "POST /admin/restore/progress" ->

@@ -96,9 +96,11 @@ public final class HttpInitializer extends ChannelInitializer<Channel> {
         }
     }
 
-    /** A web page cannot send this content type to another origin, so a browser cannot be used to reach loopback. */
-    private static boolean isJson(FullHttpRequest request) {
-        return HttpHeaderValues.APPLICATION_JSON.contentEqualsIgnoreCase(HttpUtil.getMimeType(request));
+    /** A web page cannot send these content types to another origin, so a browser cannot be used to reach loopback. */
+    private static boolean hasSupportedContentType(FullHttpRequest request) {
+        CharSequence mimeType = HttpUtil.getMimeType(request);
+        return HttpHeaderValues.APPLICATION_JSON.contentEqualsIgnoreCase(mimeType)
+                || HttpHeaderValues.APPLICATION_OCTET_STREAM.contentEqualsIgnoreCase(mimeType);
     }
 
     /** A web page is of the same origin once its own host name resolves to loopback. */
@@ -134,11 +136,12 @@ public final class HttpInitializer extends ChannelInitializer<Channel> {
                         channel,
                         HttpAnswer.ofRefusal(
                                 HttpResponseStatus.FORBIDDEN, "the Host header must be an IP address or localhost"));
-            } else if (method.equals(HttpMethod.POST) && !isJson(request)) {
+            } else if (method.equals(HttpMethod.POST) && !hasSupportedContentType(request)) {
                 send(
                         channel,
                         HttpAnswer.ofRefusal(
-                                HttpResponseStatus.UNSUPPORTED_MEDIA_TYPE, "Content-Type must be application/json"));
+                                HttpResponseStatus.UNSUPPORTED_MEDIA_TYPE,
+                                "Content-Type must be application/json or application/octet-stream"));
             } else if (!requestPermits.tryAcquire()) {
                 send(channel, TOO_MANY_REQUESTS);
             } else {

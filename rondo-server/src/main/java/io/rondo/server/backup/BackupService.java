@@ -102,7 +102,7 @@ public final class BackupService {
         return AdminResult.accept("released the lease");
     }
 
-    static void checkRange(Ranges ranges, int range) {
+    public static void checkRange(Ranges ranges, int range) {
         if (range < 0 || range >= ranges.dataRangeCount()) {
             throw new IllegalArgumentException(
                     "range must be from 0 to " + (ranges.dataRangeCount() - 1) + ": " + range);

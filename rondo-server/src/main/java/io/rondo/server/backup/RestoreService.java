@@ -70,13 +70,10 @@ public final class RestoreService {
 
     /** A failure is a refusal, since overload is expected. Some of the rows may have been written. */
     public AdminResult writeRows(RestoreRequest request) {
-        List<Write> rows = WriteBlocks.decode(request.rows());
-        if (!rows.stream().allMatch(RestoreService::isDataRow)) {
-            throw new IllegalArgumentException("rows must contain only puts of keys in data ranges");
-        }
+        List<Write> rows = decodeRows(request.rows());
         try {
             Register.Value current = schema.getCached().version() == 0 ? readRegister(schema) : schema.getCached();
-            if (!isRestoringAt(current, RestoreCommand.SCHEMA_VERSION)) {
+            if (!SchemaCodec.isRestoringRows(current)) {
                 return NOT_RESTORING;
             }
             RestoreWrites.submitRows(database, rows, RestoreCommand.SCHEMA_VERSION);
@@ -86,10 +83,19 @@ public final class RestoreService {
         return AdminResult.accept("restored " + rows.size() + " rows");
     }
 
+    /** Throws {@link IllegalArgumentException} unless {@code block} has only puts of keys in data ranges */
+    public static List<Write> decodeRows(byte[] block) {
+        List<Write> rows = WriteBlocks.decode(block);
+        if (!rows.stream().allMatch(RestoreService::isDataRow)) {
+            throw new IllegalArgumentException("rows must contain only puts of keys in data ranges");
+        }
+        return rows;
+    }
+
     /** Raises the schema fence above the writes of the restore. Refuses until every majority stores it. */
     public AdminResult fenceWrites() throws IOException {
         Register.Value current = readRegister(schema);
-        if (isRestoringAt(current, RestoreCommand.SCHEMA_VERSION)) {
+        if (SchemaCodec.isRestoringRows(current)) {
             replaceSchema(current, CODEC.decode(current.bytes()).withFence(FENCE_VERSION));
         }
         if (!isFenced(schema.getCached())) {
@@ -134,10 +140,6 @@ public final class RestoreService {
         if (!writeRegister(schema, current.version(), CODEC.encode(replacement))) {
             throw new IOException("another request has replaced schema version " + current.version());
         }
-    }
-
-    private static boolean isRestoringAt(Register.Value value, long version) {
-        return value.version() == version && CODEC.decode(value.bytes()).isRestoring();
     }
 
     private static boolean isFenced(Register.Value value) {

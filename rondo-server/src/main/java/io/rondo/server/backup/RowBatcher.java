@@ -6,7 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Groups restored rows into batches of bounded size. */
-public final class RowBatcher {
+public final class RowBatcher implements RowSink {
     private static final int MAX_ROWS = 1024;
     private static final int MAX_BYTES = 512 << 10;
 
@@ -24,6 +24,7 @@ public final class RowBatcher {
         this.writer = writer;
     }
 
+    @Override
     public void addRow(Write.Put row) throws IOException, InterruptedException {
         int rowBytes = row.key().length + row.value().length;
         // The largest row fills a request by itself.
@@ -37,6 +38,7 @@ public final class RowBatcher {
         }
     }
 
+    @Override
     public void flushRows() throws IOException, InterruptedException {
         if (!rows.isEmpty()) {
             writer.writeBatch(List.copyOf(rows));

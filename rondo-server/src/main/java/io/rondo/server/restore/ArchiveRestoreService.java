@@ -18,6 +18,9 @@ import io.rondo.protocol.host.Clock;
 import io.rondo.protocol.row.Write;
 import io.rondo.server.backup.BlockingCalls;
 import io.rondo.server.backup.RestoreWrites;
+import io.rondo.server.backup.RowBatcher;
+import io.rondo.server.backup.RowSink;
+import io.rondo.server.routing.EngineGroup;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -44,6 +47,7 @@ public final class ArchiveRestoreService {
 
     private final ClusterView cluster;
     private final Clock clock;
+    private final ImportService imports;
     private final Cache<UUID, Future<JobResult>> jobsById = Caffeine.newBuilder()
             .expireAfterAccess(JOB_LEASE)
             .maximumSize(MAX_JOBS)
@@ -52,7 +56,9 @@ public final class ArchiveRestoreService {
                     (_, job, _) -> requireNonNull(job).cancel(true))
             .build();
 
-    public ArchiveRestoreService(Database database, Register schema, ClusterView cluster, Clock clock) {
+    public ArchiveRestoreService(
+            Database database, Register schema, ClusterView cluster, Clock clock, EngineGroup engines) {
+        this.imports = new ImportService(engines, cluster.getRanges());
         this.database = database;
         this.schema = new StoredValue<>(schema, new SchemaCodec(), Thread::startVirtualThread);
 
@@ -60,9 +66,14 @@ public final class ArchiveRestoreService {
         this.clock = clock;
     }
 
+    public ImportService getImports() {
+        return imports;
+    }
+
     /** Returns a {@link JobResult}, or a refusal if the job has failed at this node. */
     public Object awaitJob(JobRequest request) {
         checkFeatureLevel();
+        imports.renewLease(request.jobId());
         Future<JobResult> job = jobsById.get(request.jobId(), _ -> startJob(request));
         try {
             return job.get(POLL_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
@@ -106,10 +117,15 @@ public final class ArchiveRestoreService {
     }
 
     private Future<JobResult> startJob(JobRequest request) {
-        FutureTask<JobResult> task = new FutureTask<>(new RestoreJob(
-                request, rows -> writeWithRetries(request.selection().newTableId(), rows))::runJob);
+        FutureTask<JobResult> task = new FutureTask<>(() -> new RestoreJob(request, createSink(request)).runJob());
         Thread.ofPlatform().name("restore").daemon().start(task);
         return task;
+    }
+
+    private RowSink createSink(JobRequest request) throws IOException {
+        return request.mode() == JobRequest.Mode.IMPORT
+                ? imports.getImport(request.jobId())
+                : new RowBatcher(rows -> writeWithRetries(request.selection().newTableId(), rows));
     }
 
     /** Overload is expected. */

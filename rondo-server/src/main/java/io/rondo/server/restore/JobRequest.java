@@ -8,7 +8,6 @@ import java.util.UUID;
 /**
  * The body of {@code POST /admin/restore/job}. It starts the job unless the node runs that already, and waits some seconds for its end.
  *
- * @param isDryRun whether the job only reads and checks the objects
  * @param parallelism the number of jobs that share the node's memory
  */
 public record JobRequest(
@@ -19,5 +18,15 @@ public record JobRequest(
         List<RangePlan> plans,
         RowSelection selection,
         TimeShift shift,
-        boolean isDryRun,
-        int parallelism) {}
+        Mode mode,
+        int parallelism) {
+    /** What becomes of the rows. */
+    public enum Mode {
+        /** The job only reads and checks the objects. */
+        VERIFY,
+        /** They go to this node's import with the ID {@code jobId}. */
+        IMPORT,
+        /** They are written by transactions. */
+        COMMIT
+    }
+}

@@ -7,8 +7,10 @@ import io.rondo.archive.restore.PlanReader;
 import io.rondo.archive.restore.RowMerger;
 import io.rondo.cql.horizon.Horizon;
 import io.rondo.protocol.row.Write;
-import io.rondo.server.backup.RowBatcher;
+import io.rondo.server.backup.RowSink;
 import java.io.IOException;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.Predicate;
 
 /**
@@ -21,20 +23,21 @@ public final class RestoreJob {
 
     private final JobRequest request;
     private final Predicate<byte[]> keyFilter;
-    private final RowBatcher batcher;
+    private final RowSink sink;
     private Horizon horizon = Horizon.EMPTY;
     private long byteCount;
 
-    public RestoreJob(JobRequest request, RowBatcher.BatchWriter writer) {
+    public RestoreJob(JobRequest request, RowSink sink) {
         this.request = request;
         this.keyFilter = request.selection().createKeyFilter();
-        this.batcher = new RowBatcher(writer);
+        this.sink = sink;
     }
 
     public JobResult runJob() throws IOException, InterruptedException {
         long maxBytes = Math.min(
                 MAX_OVERLAY_BYTES,
                 Runtime.getRuntime().maxMemory() / HEAP_DIVISOR / Math.max(1, request.parallelism()));
+        Map<Integer, Long> byteCountsByRange = new HashMap<>();
         try (Archive archive = Archive.openExisting(request.location(), request.keyFile())) {
             PlanReader reader = new PlanReader(archive, request.plans(), request.pointMicros());
             for (RangePlan plan : request.plans()) {
@@ -43,12 +46,14 @@ public final class RestoreJob {
                         visitor -> reader.readLog(plan, visitor),
                         maxBytes,
                         this::addRow);
+                byteCountsByRange.put(plan.range(), byteCount);
+                byteCount = 0;
             }
         } catch (UnreadableObjectException e) {
-            return new JobResult(true, 0, Horizon.EMPTY, e.getKey(), String.valueOf(e.getMessage()));
+            return new JobResult(true, Map.of(), Horizon.EMPTY, e.getKey(), String.valueOf(e.getMessage()));
         }
-        batcher.flushRows();
-        return new JobResult(true, byteCount, horizon, "", "");
+        sink.flushRows();
+        return new JobResult(true, byteCountsByRange, horizon, "", "");
     }
 
     private void addRow(Write.Put row) throws IOException, InterruptedException {
@@ -56,9 +61,8 @@ public final class RestoreJob {
             horizon = horizon.merge(Horizon.decode(row.value()));
         } else if (keyFilter.test(row.key())) {
             byteCount += row.key().length + row.value().length;
-            if (!request.isDryRun()) {
-                batcher.addRow(
-                        request.selection().moveToNewTable(request.shift().applyTo(row)));
+            if (request.mode() != JobRequest.Mode.VERIFY) {
+                sink.addRow(request.selection().moveToNewTable(request.shift().applyTo(row)));
             }
         }
     }

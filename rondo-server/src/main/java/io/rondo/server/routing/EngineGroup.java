@@ -1,6 +1,8 @@
 package io.rondo.server.routing;
 
+import io.rondo.cql.schema.SchemaCodec;
 import io.rondo.membership.Membership;
+import io.rondo.membership.register.RegisterName;
 import io.rondo.membership.rollback.Observations;
 import io.rondo.membership.rollback.Progress;
 import io.rondo.membership.state.ClusterState;
@@ -137,7 +139,9 @@ public final class EngineGroup implements EngineTransport.Receiver, EngineDirect
         loop.addPoller(engine::poll);
         ScrubPacer pacer = new ScrubPacer(loop::getStallNanos, System.nanoTime());
         scrubTasks.add(new PeriodicTask(loop, () -> {
-            if (pacer.tryStartChunk(System.nanoTime())) {
+            if (pacer.tryStartChunk(System.nanoTime())
+                    && !SchemaCodec.isRestoringRows(
+                            membership.getRegister(RegisterName.SCHEMA).getCached())) {
                 loop.execute(engine::scrubNextChunk);
             }
         }));

@@ -61,6 +61,18 @@ public final class LocalArchive {
                 .retryUntilDone(() -> runAdminCommand("restore", "--verify-only", "--time", time.toString()));
     }
 
+    /** The output of {@code rondo changes} since the previous call. */
+    public String readChanges(List<String> tables) throws IOException {
+        return cluster.runWithoutNode(List.of(
+                "changes",
+                "--location",
+                "file://" + link,
+                "--table",
+                String.join(",", tables),
+                "--cursor-file",
+                link.resolveSibling("feed-cursor").toString()));
+    }
+
     private void runAdminCommand(String... arguments) throws IOException {
         List<String> words = Stream.of(List.of("admin"), List.of(arguments), List.of("--location", "file://" + link))
                 .flatMap(List::stream)

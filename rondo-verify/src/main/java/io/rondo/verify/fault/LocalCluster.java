@@ -144,6 +144,10 @@ public final class LocalCluster implements AutoCloseable {
         runner.runCommand(words);
     }
 
+    String runWithoutNode(List<String> arguments) throws IOException {
+        return runner.runCommand(arguments);
+    }
+
     Path getDirectory() {
         return directory;
     }

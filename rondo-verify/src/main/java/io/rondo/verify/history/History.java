@@ -10,7 +10,7 @@ import java.util.Set;
  * @param external whether someone else injected the faults, so that {@code faults} says nothing
  * @param zones the zone of each node
  * @param replicas the replica nodes of each partition, as the driver computed them; empty if the ring changed
- * @param incidents node processes that exited by themselves and operator commands that failed
+ * @param incidents node processes that exited by themselves, operator commands that failed, and defects of the change feed
  */
 public record History(
         String scenario,

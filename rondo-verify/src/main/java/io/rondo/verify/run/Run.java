@@ -48,6 +48,7 @@ public record Run(Scenario scenario, long seed, Duration duration, int stepsPerS
             LocalArchive archive = new LocalArchive(cluster);
             if (scenario.hasArchive()) {
                 archive.startArchive();
+                recorder.getKeyspace().enableChangeFeeds();
             }
             long startMicros = timeline.getMicros();
             long endMicros = getEndMicros(timeline, duration);
@@ -63,8 +64,11 @@ public record Run(Scenario scenario, long seed, Duration duration, int stepsPerS
             long loadEndMicros = timeline.getMicros();
             recorder.auditCluster();
             injector.checkCluster();
+            List<String> incidents = new ArrayList<>(injector.getIncidents());
             if (scenario.hasArchive()) {
-                new RestoreAudit(archive, recorder, timeline).recordRestores(startMicros, loadEndMicros, random);
+                RestoreAudit audit = new RestoreAudit(archive, recorder, timeline);
+                incidents.addAll(audit.findFeedViolations());
+                audit.recordRestores(startMicros, loadEndMicros, random);
             }
 
             List<Request> requests = recorder.listRequests();
@@ -75,7 +79,7 @@ public record Run(Scenario scenario, long seed, Duration duration, int stepsPerS
                     cluster.getZones(),
                     scenario.changesRing() ? Map.of() : recorder.findReplicas(requests),
                     injector.getFaults(),
-                    injector.getIncidents(),
+                    incidents,
                     requests);
         }
     }

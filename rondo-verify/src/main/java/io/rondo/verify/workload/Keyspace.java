@@ -50,6 +50,12 @@ public final class Keyspace {
         return statusByTable.keySet();
     }
 
+    /** Needs an archive. */
+    public void enableChangeFeeds() {
+        getTableNames()
+                .forEach(table -> session.execute(createStatement("ALTER TABLE $." + table + " WITH cdc = true")));
+    }
+
     /** Binds the text and values of {@code statement} to the equal tables of the keyspace {@code copyName}. */
     public BoundStatement bindToCopy(BoundStatement statement, String copyName) {
         BoundStatement copy = prepareStatement(

@@ -1,0 +1,93 @@
+package io.rondo.cli.backup;
+
+import static java.util.Objects.requireNonNull;
+
+import io.rondo.server.backup.TimeShift;
+import io.rondo.server.format.Json;
+import io.rondo.server.restore.RestoreProgress;
+import java.io.IOException;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** The record in the target cluster from which a restore resumes, on any machine. {@code tableId} is that of {@link RestoreProgress}. Thread-safe. */
+record RestoreRecord(RestoreTarget target, int tableId, UUID sourceClusterId, String selectionDigest) {
+    private static final byte[] NO_BYTES = new byte[0];
+
+    /**
+     * What every run of one restore must share.
+     *
+     * @param shiftsByPoint has several entries if the ranges of a backup have different points
+     */
+    record Definition(
+            UUID clusterId,
+            String time,
+            long pointMicros,
+            SortedMap<Long, TimeShift> shiftsByPoint,
+            String selectionDigest) {
+        TimeShift getShift(long rangePointMicros) {
+            return requireNonNull(shiftsByPoint.get(rangePointMicros));
+        }
+    }
+
+    /** That of an earlier run, or null. Fails if that run has restored something else. */
+    @Nullable
+    Definition findDefinition(Predicate<Definition> timeCheck) throws IOException, InterruptedException {
+        byte[] encoded = updateProgress(NO_BYTES, NO_BYTES).definition();
+        return encoded.length == 0 ? null : decodeDefinition(encoded, timeCheck);
+    }
+
+    /** Returns the definition of the first run, which may be a concurrent one. */
+    Definition saveDefinition(String time, long pointMicros, Map<Long, TimeShift> shiftsByPoint)
+            throws IOException, InterruptedException {
+        Definition definition =
+                new Definition(sourceClusterId, time, pointMicros, new TreeMap<>(shiftsByPoint), selectionDigest);
+        return decodeDefinition(
+                updateProgress(Json.encodeLine(definition), NO_BYTES).definition(),
+                stored -> stored.pointMicros() == pointMicros);
+    }
+
+    /** Removes the finished ranges from {@code ranges}, and returns it. */
+    BitSet removeFinishedRanges(BitSet ranges) throws IOException, InterruptedException {
+        ranges.andNot(BitSet.valueOf(updateProgress(NO_BYTES, NO_BYTES).finishedRanges()));
+        return ranges;
+    }
+
+    void addFinishedRanges(Definition definition, List<Integer> ranges) throws IOException, InterruptedException {
+        BitSet finished = new BitSet();
+        ranges.forEach(finished::set);
+        var _ = updateProgress(Json.encodeLine(definition), finished.toByteArray());
+    }
+
+    static IOException createResumableFailure(IOException cause) {
+        return new IOException(
+                "the restore is incomplete, and resumes if you repeat the command: " + cause.getMessage(), cause);
+    }
+
+    private Definition decodeDefinition(byte[] encoded, Predicate<Definition> timeCheck) throws IOException {
+        Definition stored = Json.MAPPER.readValue(encoded, Definition.class);
+        if (!timeCheck.test(stored)
+                || !stored.clusterId().equals(sourceClusterId)
+                || !stored.selectionDigest().equals(selectionDigest)) {
+            throw new IOException(
+                    "the target has another restore, of cluster %s as of %s; repeat that command to resume it, or choose a new %s"
+                            .formatted(
+                                    stored.clusterId(),
+                                    stored.time(),
+                                    selectionDigest.isEmpty() ? "cluster" : "table"));
+        }
+        return stored;
+    }
+
+    private RestoreProgress updateProgress(byte[] definition, byte[] finishedRanges)
+            throws IOException, InterruptedException {
+        RestoreProgress progress = new RestoreProgress(tableId, definition, finishedRanges);
+        return target.nodes.runWithRetries(
+                0, node -> target.client.sendRequest(node, "restore/progress", progress, RestoreProgress.class));
+    }
+}
