@@ -30,6 +30,9 @@ final class CommandQueue implements Proposal.Listener {
     /** Fewer multi-token commands than this gain more from one large batch than from two that overlap. */
     private static final int MIN_PIPELINED_COMMANDS = 128;
 
+    /** The fixed cost of a transaction is small beside that of so many commands. */
+    private static final int MIN_AMORTIZED_COMMANDS = 32;
+
     /** After a multi-token batch of this size or less, the next one does not wait for further commands. */
     private static final int MAX_UNAWAITED_COMMANDS = 8;
 
@@ -190,7 +193,16 @@ final class CommandQueue implements Proposal.Listener {
 
     /** A second transaction overlaps its commit with the first. Behind a chain that takes longer, it would only extend that. */
     private boolean hasCapacity() {
-        return inFlight.size() < (isWaitLong() || (isMultiToken && waiting.size() < MIN_PIPELINED_COMMANDS) ? 1 : 2);
+        return inFlight.isEmpty() || (inFlight.size() == 1 && !isWaitLong() && isWorthSecondTransaction());
+    }
+
+    /** Transactions that conflict cost about twice as much, so a saturated cluster is faster with fewer and larger ones. */
+    private boolean isWorthSecondTransaction() {
+        if (isMultiToken) {
+            return waiting.size() >= MIN_PIPELINED_COMMANDS;
+        }
+        return waiting.size() >= MIN_AMORTIZED_COMMANDS
+                || !batcher.roundTrips.isQueueing(batcher.ring.getShards(batcher.ring.getRange(token)));
     }
 
     private boolean isWaitLong() {

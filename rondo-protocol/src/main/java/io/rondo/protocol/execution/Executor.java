@@ -191,6 +191,9 @@ public final class Executor {
             return true;
         }
         Shards shards = ring.getShards(ring.getRange(commit.tokens()[0]));
+        if (roundTrips.isQueueing(shards)) {
+            return false; // Further executions would lengthen the queues.
+        }
         long hopMicros = Math.max(MIN_HOP_MICROS, roundTrips.getMinRoundTripMicros(shards) / 2);
         return commit.definition().commands().size() * REPLICA_MICROS_PER_COMMAND <= hopMicros;
     }

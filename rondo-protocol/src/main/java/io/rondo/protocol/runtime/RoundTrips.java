@@ -5,6 +5,9 @@ import io.rondo.protocol.ring.Shards;
 
 /** Derives timeouts from the measured round trips, and compares the voters of a shard by them. */
 public final class RoundTrips {
+    /** A round trip includes any sync in progress, so even that of an idle peer varies by about this much. */
+    private static final long TYPICAL_SYNC_MICROS = 1000;
+
     private static final int OUTLIER_FACTOR = 2;
 
     /** The slow path takes two round trips to a majority. */
@@ -64,6 +67,16 @@ public final class RoundTrips {
         return (peer.roundTrip.getMeanMicros() > OUTLIER_FACTOR * peer.roundTrip.getBaseMicros()
                         && hasMajorityWithin(shards, peer.roundTrip.getTimeoutMicros() / OUTLIER_FACTOR))
                 || hasMajorityWithin(shards, getOverdueMicros(peer) / OUTLIER_FACTOR);
+    }
+
+    /** Whether the round trip to the nearest other voter of {@code shards} consists mostly of waiting in queues. */
+    public boolean isQueueing(Shards shards) {
+        int nodeId = findLowestRoundTripPeer(shards, 0);
+        if (nodeId == 0) {
+            return false;
+        }
+        RoundTripEstimator roundTrip = peers.getPeer(nodeId).roundTrip;
+        return roundTrip.getRecentMicros() > 2 * Math.max(roundTrip.getMinimumMicros(), TYPICAL_SYNC_MICROS);
     }
 
     /** The lowest recent round trip to any other voter of {@code shards}, or 0 if none is measured. */
