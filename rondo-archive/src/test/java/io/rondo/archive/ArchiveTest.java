@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rondo.archive.catalog.ArchiveContents;
+import io.rondo.archive.catalog.ArchiveScrubber;
 import io.rondo.archive.catalog.Catalog;
 import io.rondo.archive.catalog.CatalogLoader;
 import io.rondo.archive.catalog.LogFollower;
@@ -56,6 +57,7 @@ class ArchiveTest {
 
     private final Map<Integer, Long> lastSequences = new HashMap<>();
     private Archive archive;
+    private ArchiveScrubber scrubber;
     private int firstRange;
     private int lossEpoch;
     private long calendarOffsetMicros;
@@ -64,6 +66,7 @@ class ArchiveTest {
     void createArchive() throws IOException {
         archive = Archive.openForCluster(getLocation(), "", CLUSTER_ID, RANGES);
         archive.createIfAbsent();
+        scrubber = new ArchiveScrubber(archive);
     }
 
     @Test
@@ -180,6 +183,36 @@ class ArchiveTest {
                 assertThatThrownBy(() -> restoreValue(0, 15)).hasMessageContaining(key + " is damaged");
             }
         }
+    }
+
+    @Test
+    void scrubReportsDamagedBlocksUntilTheyAreRepairedOrExpire() throws Exception {
+        RestoreHolds holds = writeTwoBases();
+        writeBases(30, 32);
+        writeSegment(1, 30, 40);
+        String baseKey = archive.getStore().list(BaseKey.PREFIX).getLast().key();
+        String segmentKey =
+                archive.getStore().list(SegmentKey.PREFIX).getFirst().key();
+        assertThat(scrubArchive().getProblems()).isEmpty();
+        writeSegment(2, 39, 40);
+        flipBit(baseKey);
+        flipBit(segmentKey);
+        assertThat(loadCatalog().getProblems()).isEmpty();
+
+        Catalog catalog = scrubArchive();
+        assertThat(catalog.getProblems())
+                .satisfiesExactly(
+                        problem -> assertThat(problem).contains(baseKey + " is damaged"),
+                        problem -> assertThat(problem).contains(segmentKey + " is damaged"));
+        assertThat(catalog.getWindows()).containsExactly(createWindow(22, 40));
+        assertThat(catalog.findRangesNeedingBase(30 * SECOND, 40 * SECOND).stream())
+                .containsExactly(2);
+
+        flipBit(baseKey);
+        holds.deleteExpiredObjects(scrubArchive(), SECOND);
+        assertThat(scrubArchive().getProblems()).isEmpty();
+        assertThat(archive.getStore().list("damage/")).isEmpty();
+        assertRestorable(32, 40);
     }
 
     @Test
@@ -356,6 +389,18 @@ class ArchiveTest {
         LogFollower follower = new LogFollower(archive, new CatalogLoader(archive));
         follower.listAllSegments();
         return follower.createView(fromSecond * SECOND).findGap(ALL_RANGES);
+    }
+
+    /** Alters the first block, which no listing reads. */
+    private void flipBit(String key) throws IOException {
+        byte[] contents = archive.getStore().get(key);
+        contents[2] ^= 1;
+        archive.getStore().put(key, contents);
+    }
+
+    private Catalog scrubArchive() throws IOException, InterruptedException {
+        scrubber.scrubNextObjects(loadCatalog());
+        return new CatalogLoader(archive).loadCatalogWithReports();
     }
 
     private Catalog loadCatalog() throws IOException {

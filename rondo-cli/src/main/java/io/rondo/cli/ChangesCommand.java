@@ -89,7 +89,6 @@ final class ChangesCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         PrintWriter writer = spec.commandLine().getOut();
         PrintWriter errors = spec.commandLine().getErr();
-        JsonLines output = new JsonLines(writer);
         try (ChangeFeed feed = openFeed()) {
             if (isFollowing) {
                 feed.listTablesWithoutFeed()
@@ -99,7 +98,7 @@ final class ChangesCommand implements Callable<Integer> {
             while (true) {
                 Cursor previous = feed.getCursor();
                 List<Transaction> batch = readBatch(feed);
-                output.writeBatch(batch);
+                JsonLines.writeBatch(batch, writer);
                 if (writer.checkError()) {
                     throw new IOException("cannot write to standard output; the cursor precedes the last batch");
                 }

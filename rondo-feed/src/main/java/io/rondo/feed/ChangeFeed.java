@@ -155,7 +155,7 @@ public final class ChangeFeed implements AutoCloseable {
         archive.close();
     }
 
-    private LogView loadLog() throws IOException, InterruptedException {
+    private LogView loadLog() throws IOException {
         spanMicros = Math.max(spanMicros, MIN_SPAN_AFTER_LISTING_MICROS);
         LogView listed = follower.createView(Math.min(cursorMicros, schemaLog.getEndMicros()));
         schemaLog.readLog(listed);
@@ -171,24 +171,20 @@ public final class ChangeFeed implements AutoCloseable {
                         : allRanges);
     }
 
-    private List<Transaction> readListedLog() throws IOException, InterruptedException {
+    private List<Transaction> readListedLog() throws IOException {
         long endMicros = log.findEndMicros(allRanges);
         List<Transaction> batch = new ArrayList<>();
         while (batch.isEmpty() && cursorMicros < endMicros) {
             ChangeWindow window = new ChangeWindow(
-                    cursorMicros,
-                    Math.min(endMicros, cursorMicros + spanMicros),
-                    options.batchBytes(),
-                    schemaLog::mayBeSelected);
+                    cursorMicros, Math.min(endMicros, cursorMicros + spanMicros), options.batchBytes(), schemaLog);
             log.readEntries(dataRanges, cursorMicros, window);
-            List<ChangeWindow.Item> items = window.finishItems(schemaLog::canDecode);
+            List<ChangeWindow.Item> items = window.sortItems();
             if (window.getEndMicros() == cursorMicros) {
                 break;
             }
             int startIndex = 0;
             for (int index = 1; index <= items.size(); index++) {
-                if (index == items.size()
-                        || ChangeWindow.Item.ORDER.compare(items.get(startIndex), items.get(index)) != 0) {
+                if (index == items.size() || !items.get(startIndex).hasSameRequest(items.get(index))) {
                     addTransaction(items.subList(startIndex, index), batch);
                     startIndex = index;
                 }

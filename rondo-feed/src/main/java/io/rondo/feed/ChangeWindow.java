@@ -5,46 +5,61 @@ import io.rondo.cql.row.Partition;
 import io.rondo.protocol.archive.LogEntry;
 import io.rondo.protocol.codec.ChangeCodec;
 import io.rondo.protocol.row.Change;
+import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.txn.Timestamp;
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.Arrays;
 import java.util.List;
-import java.util.function.IntPredicate;
-import java.util.function.Predicate;
 
 /** Collects the changes of a period. If they exceed the memory limit, it shortens the period. */
 final class ChangeWindow implements LogView.EntrySink {
     /** About the heap of a change and its event, without keys and values. */
     private static final int OVERHEAD_BYTES = 400;
 
-    /** A change with its position in the commit order. */
-    record Item(Timestamp timestamp, int commandIndex, Change change) {
-        static final Comparator<Item> ORDER =
-                Comparator.comparing(Item::timestamp).thenComparingInt(Item::commandIndex);
-
+    /**
+     * A change with its position in the commit order.
+     *
+     * @param micros that of {@code timestamp}, so that most comparisons read no further object
+     */
+    record Item(long micros, Timestamp timestamp, int commandIndex, Change change, int byteCount)
+            implements Comparable<Item> {
         long getClusterMicros() {
-            return Timestamp.toClusterMicros(timestamp.micros());
+            return Timestamp.toClusterMicros(micros);
         }
 
-        long countBytes() {
-            return OVERHEAD_BYTES + 2L * change.countBytes();
+        boolean hasSameRequest(Item other) {
+            return timestamp.equals(other.timestamp) && commandIndex == other.commandIndex;
+        }
+
+        @Override
+        public int compareTo(Item other) {
+            if (micros != other.micros) {
+                return Long.compare(micros, other.micros);
+            }
+            int order = timestamp.compareTo(other.timestamp);
+            order = order != 0 ? order : Integer.compare(commandIndex, other.commandIndex);
+            return order != 0
+                    ? order
+                    : Long.compare(
+                            Keys.getToken(change.write().key()),
+                            Keys.getToken(other.change.write().key()));
         }
     }
 
     private final long fromMicros;
     private final long maxBytes;
-    private final IntPredicate tableIdFilter;
+    private final SchemaLog schemaLog;
     private final List<Item> items = new ArrayList<>();
-    private long endMicros;
+    private volatile long endMicros;
     private long byteCount;
     private long limitBytes;
 
-    ChangeWindow(long fromMicros, long endMicros, long maxBytes, IntPredicate tableIdFilter) {
+    ChangeWindow(long fromMicros, long endMicros, long maxBytes, SchemaLog schemaLog) {
         this.fromMicros = fromMicros;
         this.endMicros = endMicros;
         this.maxBytes = maxBytes;
         this.limitBytes = maxBytes;
-        this.tableIdFilter = tableIdFilter;
+        this.schemaLog = schemaLog;
     }
 
     @Override
@@ -52,31 +67,36 @@ final class ChangeWindow implements LogView.EntrySink {
         return endMicros;
     }
 
+    /** Ends the period before the first change whose version of the schema has not been read yet. */
     @Override
-    public void addEntry(LogEntry entry) {
-        for (Change.Indexed indexed : ChangeCodec.decodeChanges(entry.changes(), entry.writes())) {
-            if (tableIdFilter.test(Partition.getTableId(indexed.change().write().key()))) {
-                items.add(new Item(entry.timestamp(), indexed.commandIndex(), indexed.change()));
-                byteCount += items.getLast().countBytes();
+    public void addEntries(List<LogEntry> entries) {
+        List<Item> added = new ArrayList<>();
+        long undecodableMicros = Long.MAX_VALUE;
+        for (LogEntry entry : entries) {
+            for (Change.Indexed indexed : ChangeCodec.decodeChanges(entry.changes(), entry.writes())) {
+                Change change = indexed.change();
+                if (schemaLog.mayBeSelected(Partition.getTableId(change.write().key()))) {
+                    added.add(new Item(
+                            entry.timestamp().micros(),
+                            entry.timestamp(),
+                            indexed.commandIndex(),
+                            change,
+                            OVERHEAD_BYTES + 2 * change.countBytes()));
+                    if (!schemaLog.canDecode(change)) {
+                        undecodableMicros =
+                                Math.min(undecodableMicros, added.getLast().getClusterMicros());
+                    }
+                }
             }
         }
-        if (byteCount > limitBytes) {
-            items.sort(Item.ORDER);
-            lowerEnd(Math.max(fromMicros + 1, items.get(items.size() * 3 / 4).getClusterMicros()));
-            // The changes of one microsecond cannot be divided.
-            limitBytes = byteCount > maxBytes ? 2 * byteCount : maxBytes;
-        }
+        addItems(added, undecodableMicros);
     }
 
-    /** Ends the period before the first change that fails {@code isDecodable}, and returns the others in commit order. */
-    List<Item> finishItems(Predicate<Change> isDecodable) {
-        items.stream()
-                .filter(item -> !isDecodable.test(item.change()))
-                .mapToLong(Item::getClusterMicros)
-                .min()
-                .ifPresent(this::lowerEnd);
-        items.sort(Item.ORDER);
-        return items;
+    /** The changes in commit order. The sort is stable, so those of one token keep the order of their writes. */
+    List<Item> sortItems() {
+        Item[] sorted = items.toArray(Item[]::new);
+        Arrays.parallelSort(sorted);
+        return Arrays.asList(sorted);
     }
 
     /** The length of a period whose changes would probably fill three quarters of the limit. */
@@ -84,9 +104,28 @@ final class ChangeWindow implements LogView.EntrySink {
         return 1 + (long) ((endMicros - fromMicros) * Math.min(4, 0.75 * maxBytes / Math.max(1, byteCount)));
     }
 
+    private synchronized void addItems(List<Item> added, long undecodableMicros) {
+        if (undecodableMicros < endMicros) {
+            lowerEnd(undecodableMicros);
+        }
+        for (Item item : added) {
+            if (item.getClusterMicros() < endMicros) {
+                items.add(item);
+                byteCount += item.byteCount();
+            }
+        }
+        while (byteCount > limitBytes) {
+            long[] times =
+                    items.stream().mapToLong(Item::getClusterMicros).sorted().toArray();
+            lowerEnd(Math.max(fromMicros + 1, times[times.length * 3 / 4]));
+            // The changes of one microsecond cannot be divided.
+            limitBytes = endMicros == fromMicros + 1 ? Long.MAX_VALUE : maxBytes;
+        }
+    }
+
     private void lowerEnd(long micros) {
         endMicros = micros;
         items.removeIf(item -> item.getClusterMicros() >= micros);
-        byteCount = items.stream().mapToLong(Item::countBytes).sum();
+        byteCount = items.stream().mapToLong(Item::byteCount).sum();
     }
 }

@@ -6,24 +6,51 @@ import io.rondo.cql.schema.Column;
 import io.rondo.cql.type.JsonWriter;
 import io.rondo.cql.type.Values;
 import java.io.IOException;
+import java.io.StringWriter;
+import java.io.UncheckedIOException;
 import java.io.Writer;
 import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /** Writes each event as one line of JSON. */
 public final class JsonLines {
+    private static final JsonFactory FACTORY = new JsonFactory();
+    private static final int TRANSACTIONS_PER_TASK = 64;
+
     private final JsonGenerator json;
 
-    public JsonLines(Writer output) throws IOException {
-        json = new JsonFactory().createGenerator(output).setRootValueSeparator(null);
+    private JsonLines(Writer output) throws IOException {
+        json = FACTORY.createGenerator(output).setRootValueSeparator(null);
     }
 
-    /** Writes and flushes {@code transactions}. */
-    public void writeBatch(List<Transaction> transactions) throws IOException {
+    /** Formats {@code transactions} on all processors, and writes and flushes them. */
+    public static void writeBatch(List<Transaction> transactions, Writer output) throws IOException {
+        List<String> texts =
+                transactions.stream().gather(Gatherers.windowFixed(TRANSACTIONS_PER_TASK)).toList().parallelStream()
+                        .map(JsonLines::formatTransactions)
+                        .toList();
+        for (String text : texts) {
+            output.write(text);
+        }
+        output.flush();
+    }
+
+    private static String formatTransactions(List<Transaction> transactions) {
+        StringWriter text = new StringWriter();
+        try {
+            new JsonLines(text).writeTransactions(transactions);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return text.toString();
+    }
+
+    private void writeTransactions(List<Transaction> transactions) throws IOException {
         for (Transaction transaction : transactions) {
             String commitTime = transaction.commitTime().toString();
             String requestId = Objects.toString(transaction.requestId(), null);
@@ -39,7 +66,7 @@ public final class JsonLines {
                 json.writeRaw('\n');
             }
         }
-        json.flush();
+        json.close();
     }
 
     private void writeEvent(ChangeEvent event) throws IOException {

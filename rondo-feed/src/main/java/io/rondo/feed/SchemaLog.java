@@ -53,8 +53,8 @@ final class SchemaLog {
 
     private record EntryList(long getEndMicros, List<LogEntry> entries) implements LogView.EntrySink {
         @Override
-        public void addEntry(LogEntry entry) {
-            entries.add(entry);
+        public synchronized void addEntries(List<LogEntry> added) {
+            entries.addAll(added);
         }
     }
 
@@ -109,7 +109,7 @@ final class SchemaLog {
     }
 
     /** {@code log} starts at or before {@link #getEndMicros}. */
-    void readLog(LogView log) throws IOException, InterruptedException {
+    void readLog(LogView log) throws IOException {
         EntryList sink =
                 new EntryList(Math.max(endMicros, log.getCoverage(metadataRange).endMicros()), new ArrayList<>());
         log.readEntries(new int[] {metadataRange}, endMicros, sink);

@@ -434,7 +434,9 @@ final class RunningNode implements MembershipListener, AdministeredNode {
                 membership,
                 directory.getPath(),
                 settings.snapshotBytesPerSecond(),
+                storage.getBackgroundBudget(),
                 storage::getDiskPressure);
+        currentSettings.addListener(changed -> service.setBaseRate(changed.streamingBytesPerSecond()));
         archive = service;
         service.onStateChange();
         var _ = termination.exceptionally(_ -> {

@@ -22,11 +22,13 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Lists an archive. Objects never change, so it reads the index of each segment once. Thread-safe. */
 public final class CatalogLoader {
     private final Archive archive;
     private final Map<String, String> damageByKey = new ConcurrentSkipListMap<>();
+    private Map<String, String> reportsByKey = Map.of();
     private Map<SegmentKey, Segment> segmentsByKey = Map.of();
 
     public CatalogLoader(Archive archive) {
@@ -36,6 +38,12 @@ public final class CatalogLoader {
     /** Leaves the object of {@code failure} out of later catalogs, and returns false if it already was. */
     public boolean excludeObject(UnreadableObjectException failure) {
         return damageByKey.putIfAbsent(failure.getKey(), String.valueOf(failure.getMessage())) == null;
+    }
+
+    /** Also leaves out the objects that an {@link ArchiveScrubber} has reported as damaged. */
+    public synchronized Catalog loadCatalogWithReports() throws IOException {
+        reportsByKey = ArchiveScrubber.readReports(archive);
+        return loadCatalog();
     }
 
     public synchronized Catalog loadCatalog() throws IOException {
@@ -81,9 +89,13 @@ public final class CatalogLoader {
         return defectMicros;
     }
 
+    private @Nullable String findDamage(String key) {
+        return damageByKey.getOrDefault(key, reportsByKey.get(key));
+    }
+
     private List<String> listProblems(Collection<ObjectStore.StoredObject> objects, List<SegmentKey> keys) {
         List<String> problems = objects.stream()
-                .map(object -> damageByKey.get(object.key()))
+                .map(object -> findDamage(object.key()))
                 .filter(Objects::nonNull)
                 .collect(Collectors.toCollection(ArrayList::new));
         addMissingSegments(keys, problems);
@@ -103,7 +115,7 @@ public final class CatalogLoader {
         return keys.stream()
                 .map(loaded::get)
                 .filter(Objects::nonNull)
-                .filter(segment -> !damageByKey.containsKey(segment.object().key()))
+                .filter(segment -> findDamage(segment.object().key()) == null)
                 .toList();
     }
 
@@ -141,7 +153,7 @@ public final class CatalogLoader {
                         .filter(key -> !objectsByKey.containsKey(key))
                         .map(this::describeMissing)
                         .forEach(problems::add);
-                if (partKeys.stream().allMatch(key -> objectsByKey.containsKey(key) && !damageByKey.containsKey(key))) {
+                if (partKeys.stream().allMatch(key -> objectsByKey.containsKey(key) && findDamage(key) == null)) {
                     bases.add(new Base(
                             lastKey.interval(),
                             partKeys.stream()

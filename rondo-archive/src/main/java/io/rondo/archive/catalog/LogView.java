@@ -6,6 +6,7 @@ import io.rondo.archive.format.ExtentCodec;
 import io.rondo.archive.format.ObjectIndex;
 import io.rondo.archive.format.ObjectReader;
 import io.rondo.archive.store.ObjectStore;
+import io.rondo.archive.store.ParallelRequests;
 import io.rondo.protocol.archive.LogEntry;
 import io.rondo.protocol.txn.LogInterval;
 import io.rondo.protocol.txn.Timestamp;
@@ -41,11 +42,11 @@ public final class LogView {
      */
     public record Gap(int range, @Nullable Long resumptionMicros) {}
 
-    /** Receives the entries below a cluster time, which it may lower while they are read. */
+    /** Receives the entries below a cluster time, which it may lower while they are read. Several threads call it. */
     public interface EntrySink {
         long getEndMicros();
 
-        void addEntry(LogEntry entry);
+        void addEntries(List<LogEntry> entries);
     }
 
     private final Archive archive;
@@ -121,8 +122,8 @@ public final class LogView {
         return calendar;
     }
 
-    /** Reads each entry of {@code ranges} from the cluster time {@code fromMicros} on once, in no particular order. One segment is open at a time. */
-    public void readEntries(int[] ranges, long fromMicros, EntrySink sink) throws IOException, InterruptedException {
+    /** Reads each entry of {@code ranges} from the cluster time {@code fromMicros} on once, in no particular order. */
+    public void readEntries(int[] ranges, long fromMicros, EntrySink sink) throws IOException {
         Map<ObjectStore.StoredObject, List<LogInterval>> partsBySegment = IntStream.of(ranges)
                 .boxed()
                 .flatMap(range -> streamLinks(range, fromMicros, sink.getEndMicros()))
@@ -131,26 +132,26 @@ public final class LogView {
                         link -> link.source().segment().object(),
                         LinkedHashMap::new,
                         Collectors.mapping(LogInterval.Link::part, Collectors.toList())));
+        var _ = ParallelRequests.sendAll(
+                partsBySegment.entrySet(), segment -> readSegment(segment.getKey(), segment.getValue(), sink));
+    }
+
+    /** Returns false if the end of {@code sink} has fallen below all {@code parts}. */
+    private boolean readSegment(ObjectStore.StoredObject segment, List<LogInterval> parts, EntrySink sink)
+            throws IOException, InterruptedException {
         Predicate<LogInterval> isNeeded = part -> Timestamp.toClusterMicros(part.fromMicros()) < sink.getEndMicros();
-        for (Map.Entry<ObjectStore.StoredObject, List<LogInterval>> segment : partsBySegment.entrySet()) {
-            if (segment.getValue().stream().anyMatch(isNeeded)) {
-                ObjectReader reader = new ObjectReader(
-                        archive, segment.getKey().key(), ObjectIndex.read(archive, segment.getKey()), _ -> true);
-                for (LogInterval interval :
-                        segment.getValue().stream().sorted(LogInterval.ORDER).toList()) {
-                    reader.readChain(interval, isNeeded, (part, contents) -> {
-                        for (LogEntry entry : ExtentCodec.decodeEntries(contents)) {
-                            if (entry.isIn(part)
-                                    && Timestamp.toClusterMicros(
-                                                    entry.timestamp().micros())
-                                            < sink.getEndMicros()) {
-                                sink.addEntry(entry);
-                            }
-                        }
-                    });
-                }
-            }
+        if (parts.stream().noneMatch(isNeeded)) {
+            return false;
         }
+        ObjectReader reader = new ObjectReader(archive, segment.key(), ObjectIndex.read(archive, segment), _ -> true);
+        for (LogInterval interval : parts.stream().sorted(LogInterval.ORDER).toList()) {
+            reader.readChain(
+                    interval,
+                    isNeeded,
+                    (part, contents) ->
+                            sink.addEntries(ExtentCodec.decodeEntries(contents, part, sink.getEndMicros())));
+        }
+        return true;
     }
 
     /** A cluster time has two timestamps, because a range may be rebased. */

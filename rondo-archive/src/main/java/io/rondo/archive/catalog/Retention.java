@@ -3,6 +3,8 @@ package io.rondo.archive.catalog;
 import io.rondo.archive.format.BaseKey;
 import io.rondo.archive.format.SegmentKey;
 import io.rondo.archive.store.ObjectStore;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -55,14 +57,22 @@ public final class Retention {
         }
         // A stream loses only its first segments, so that a hole in its sequence always means a missing object.
         Set<String> retainedStreams = new HashSet<>();
+        Map<String, Long> lastSequencesByStream = new HashMap<>();
         for (Segment segment : catalog.segments) {
             if (segment.intervals().stream()
                     .anyMatch(interval -> interval.toMicros() > logStartsMicros[interval.range()])) {
                 retainedStreams.add(segment.key().stream());
             } else if (!retainedStreams.contains(segment.key().stream())) {
-                expiredKeys.add(segment.object().key());
+                lastSequencesByStream.put(segment.key().stream(), segment.key().lastSequence());
             }
         }
+        // These include the damaged segments, and the inputs of merged ones.
+        catalog.objects.stream()
+                .flatMap(object -> SegmentKey.tryParse(object.key()).stream())
+                .filter(key -> key.lastSequence() <= lastSequencesByStream.getOrDefault(key.stream(), -1L))
+                .sorted(Comparator.comparingLong(SegmentKey::lastSequence)
+                        .thenComparingLong(key -> -key.firstSequence()))
+                .forEach(key -> expiredKeys.add(key.toString()));
         return List.copyOf(expiredKeys);
     }
 

@@ -6,6 +6,7 @@ import io.rondo.protocol.bytes.ByteWriter;
 import io.rondo.protocol.codec.RowCodec;
 import io.rondo.protocol.row.Row;
 import io.rondo.protocol.row.Write;
+import io.rondo.protocol.txn.LogInterval;
 import io.rondo.protocol.txn.Timestamp;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -27,22 +28,36 @@ public final class ExtentCodec {
         }
     }
 
-    /** An entry is its timestamp, its writes, and its change records, which a restore ignores. */
+    /** An entry starts with its time and the length of the rest, which has the timestamp's other fields, the writes and the change records. */
     public static byte[] encodeEntries(List<LogEntry> entries) {
         ByteWriter buffer = new ByteWriter();
+        ByteWriter body = new ByteWriter();
         for (LogEntry entry : entries) {
             Timestamp timestamp = entry.timestamp();
-            buffer.writeLong(timestamp.micros()).writeLong(timestamp.origin()).writeLong(timestamp.sequence());
-            buffer.writeList(entry.writes(), RowCodec::writeWrite).writeBytes(entry.changes());
+            body.clear();
+            body.writeLong(timestamp.origin()).writeLong(timestamp.sequence());
+            body.writeList(entry.writes(), RowCodec::writeWrite).writeBytes(entry.changes());
+            buffer.writeLong(timestamp.micros()).writeBytes(body.toArray());
         }
         return buffer.toArray();
     }
 
-    public static List<LogEntry> decodeEntries(byte[] contents) {
+    /** The entries of {@code interval} with a cluster time below {@code endMicros}. It skips most others without decoding them. */
+    public static List<LogEntry> decodeEntries(byte[] contents, LogInterval interval, long endMicros) {
+        long lowestMicros = interval.fromMicros();
         List<LogEntry> entries = new ArrayList<>();
         for (ByteReader buffer = new ByteReader(contents); buffer.isReadable(); ) {
-            Timestamp timestamp = new Timestamp(buffer.readLong(), buffer.readLong(), buffer.readLong());
-            entries.add(new LogEntry(timestamp, buffer.readList(RowCodec::readWrite), buffer.readBytes()));
+            long micros = buffer.readLong();
+            int length = buffer.readVarint();
+            if (micros < lowestMicros || Timestamp.toClusterMicros(micros) >= endMicros) {
+                buffer.skip(length);
+            } else {
+                Timestamp timestamp = new Timestamp(micros, buffer.readLong(), buffer.readLong());
+                LogEntry entry = new LogEntry(timestamp, buffer.readList(RowCodec::readWrite), buffer.readBytes());
+                if (entry.isIn(interval)) {
+                    entries.add(entry);
+                }
+            }
         }
         return entries;
     }

@@ -74,11 +74,9 @@ public final class PlanReader {
 
     private void visitEntries(LogInterval part, byte[] contents, WriteSource.Visitor visitor)
             throws IOException, InterruptedException {
-        for (LogEntry entry : ExtentCodec.decodeEntries(contents)) {
-            if (entry.isIn(part) && Timestamp.toClusterMicros(entry.timestamp().micros()) < pointMicros) {
-                for (Write write : entry.writes()) {
-                    visitor.visitWrite(write);
-                }
+        for (LogEntry entry : ExtentCodec.decodeEntries(contents, part, pointMicros)) {
+            for (Write write : entry.writes()) {
+                visitor.visitWrite(write);
             }
         }
     }

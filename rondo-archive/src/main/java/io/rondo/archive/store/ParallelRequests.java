@@ -3,6 +3,7 @@ package io.rondo.archive.store;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
 import java.util.Collection;
 import java.util.List;
@@ -15,7 +16,7 @@ public final class ParallelRequests {
     /** A blocking call for one input. */
     @FunctionalInterface
     public interface Request<T, R> {
-        R sendRequest(T input) throws IOException;
+        R sendRequest(T input) throws IOException, InterruptedException;
     }
 
     private ParallelRequests() {}
@@ -29,6 +30,8 @@ public final class ParallelRequests {
                             return request.sendRequest(input);
                         } catch (IOException e) {
                             throw new UncheckedIOException(e);
+                        } catch (InterruptedException e) {
+                            throw new UncheckedIOException(new InterruptedIOException());
                         }
                     }))
                     .toList();

@@ -40,7 +40,7 @@ record ArchiveReport(
     static ArchiveReport readLocation(String location, String keyFile) throws IOException {
         try (Archive archive = Archive.openExisting(location, keyFile)) {
             long nowMicros = TimeShift.readWallClockMicros();
-            Catalog catalog = new CatalogLoader(archive).loadCatalog();
+            Catalog catalog = new CatalogLoader(archive).loadCatalogWithReports();
             ArchiveContents contents = ArchiveContents.fromCatalog(catalog, catalog.resolvePoint(Instant.now()));
             return new ArchiveReport(false, location, 0, contents.computeLagSeconds(nowMicros), contents, 0, List.of());
         }

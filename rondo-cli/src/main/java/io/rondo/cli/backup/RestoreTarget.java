@@ -18,6 +18,9 @@ import java.util.UUID;
 
 /** The cluster that a restore fills, and the steps that do not depend on where the rows come from. Thread-safe. */
 final class RestoreTarget {
+    private static final int DRAINS_PER_NODE = 8;
+    private static final int MAX_DRAIN_PARALLELISM = 64;
+
     /** The state of the cluster, which was read at {@code wallClockMicros}. */
     record Snapshot(BackupMetadata metadata, long wallClockMicros) {}
 
@@ -89,9 +92,11 @@ final class RestoreTarget {
     }
 
     void drainRanges(RangeRunner runner, Snapshot target) throws IOException, InterruptedException {
-        runner.runPhase(
-                "Draining writes",
-                target.metadata().dataRangeCount(),
-                range -> sendStep(range, "drain", new DrainRequest(range)));
+        // Each request is one small read.
+        runner.withParallelism(Math.min(MAX_DRAIN_PARALLELISM, DRAINS_PER_NODE * nodeCount))
+                .runPhase(
+                        "Draining writes",
+                        target.metadata().dataRangeCount(),
+                        range -> sendStep(range, "drain", new DrainRequest(range)));
     }
 }

@@ -10,8 +10,10 @@ import io.rondo.membership.change.ArchiveRules;
 import io.rondo.membership.state.AdminResult;
 import io.rondo.membership.state.ClusterState;
 import io.rondo.protocol.api.DiskPressure;
+import io.rondo.protocol.host.StreamingBudget;
 import io.rondo.protocol.ring.ArchiveConfig;
 import io.rondo.server.routing.EngineGroup;
+import io.rondo.storage.budget.BackgroundBudget;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.FileSystemException;
@@ -36,7 +38,8 @@ public final class ArchiveService {
     private final EngineGroup engines;
     private final Membership membership;
     private final Path dataDirectory;
-    private final long baseBytesPerSecond;
+    private final BackgroundBudget budget;
+    private final StreamingBudget baseBudget;
     private final Supplier<DiskPressure> diskPressure;
     private final ScheduledExecutorService executor = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("archive").daemon().factory());
@@ -51,13 +54,20 @@ public final class ArchiveService {
             Membership membership,
             Path dataDirectory,
             long baseBytesPerSecond,
+            BackgroundBudget budget,
             Supplier<DiskPressure> diskPressure) {
         this.nodeId = nodeId;
         this.engines = engines;
         this.membership = membership;
         this.dataDirectory = dataDirectory;
-        this.baseBytesPerSecond = baseBytesPerSecond;
+        this.budget = budget;
+        this.baseBudget = StreamingBudget.create(baseBytesPerSecond);
         this.diskPressure = diskPressure;
+    }
+
+    /** Limits the rate at which base copies read rows. */
+    public void setBaseRate(long bytesPerSecond) {
+        baseBudget.setRate(bytesPerSecond);
     }
 
     public void onStateChange() {
@@ -167,9 +177,9 @@ public final class ArchiveService {
             if (target != null) {
                 Archiver started = new Archiver(
                         new ArchiveContext(
-                                openArchive(target.options()), target, nodeId, engines, membership, directory),
+                                openArchive(target.options()), target, nodeId, engines, membership, directory, budget),
                         () -> diskPressure.get() != DiskPressure.NONE);
-                started.start(baseBytesPerSecond);
+                started.start(baseBudget.outbound());
                 archiver = started;
                 LOGGER.info("Archiving to {}", target.options().location());
             }

@@ -1,6 +1,7 @@
 package io.rondo.server.archive;
 
 import io.rondo.archive.format.SegmentMerger;
+import io.rondo.protocol.host.Throttle;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.time.Duration;
@@ -44,7 +45,7 @@ final class Archiver {
         this.logWriter = new LogWriter(context, spool, diskPressureCheck);
     }
 
-    void start(long baseBytesPerSecond) {
+    void start(Throttle baseThrottle) {
         SegmentMerger merger =
                 new SegmentMerger(context.archive(), context.directory().resolve("merge.tmp"));
         long maxSequenceCount = context.config().options().retentionMicros()
@@ -56,7 +57,7 @@ final class Archiver {
                 "merge",
                 INTERVAL.multipliedBy(SegmentMerger.FAN_IN / 2),
                 () -> merger.mergeSegments(context.nodeId(), maxSequenceCount));
-        startTask("base", INTERVAL, new BaseWriter(context, baseBytesPerSecond)::writeRequestedBases);
+        startTask("base", INTERVAL, new BaseWriter(context, baseThrottle)::writeRequestedBases);
         startTask("survey", INTERVAL, surveyor::surveyIfDue);
     }
 
@@ -100,6 +101,7 @@ final class Archiver {
             try {
                 while (!isStopped) {
                     boolean isSuccessful = runTask(name, task);
+                    context.budget().chargeThread();
                     Thread.sleep(isSuccessful ? interval : interval.plus(INTERVAL));
                 }
             } catch (InterruptedException e) {

@@ -1,5 +1,7 @@
 package io.rondo.server.archive;
 
+import static java.util.Objects.requireNonNull;
+
 import io.rondo.archive.format.Archive;
 import io.rondo.archive.format.BaseKey;
 import io.rondo.archive.format.ExtentCodec;
@@ -7,13 +9,13 @@ import io.rondo.archive.format.ObjectWriter;
 import io.rondo.membership.register.RegisterRows;
 import io.rondo.protocol.archive.ArchiveSource;
 import io.rondo.protocol.archive.BaseScan;
-import io.rondo.protocol.host.StreamingBudget;
 import io.rondo.protocol.host.Throttle;
 import io.rondo.protocol.message.CopyPriority;
 import io.rondo.protocol.row.Row;
 import io.rondo.server.backup.BlockingCalls;
 import io.rondo.server.loop.EventLoop;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -28,6 +30,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -38,7 +41,10 @@ import org.slf4j.LoggerFactory;
 /** Writes the requested base copies of the ranges whose preferred replica is this node. */
 final class BaseWriter {
     private static final Logger LOGGER = LoggerFactory.getLogger(BaseWriter.class);
-    private static final int THREAD_COUNT = 4;
+
+    /** Each thread waits in turn for the row store and for the archive's store. */
+    private static final int THREAD_COUNT = 12;
+
     private static final int TARGET_PART_BYTES = 128 << 20;
 
     private final ArchiveContext context;
@@ -46,9 +52,9 @@ final class BaseWriter {
     /** By range, the cluster time at which this node has finished a base copy. An earlier survey could not list it. */
     private final AtomicLongArray finishedMicros;
 
-    BaseWriter(ArchiveContext context, long bytesPerSecond) {
+    BaseWriter(ArchiveContext context, Throttle throttle) {
         this.context = context;
-        this.throttle = StreamingBudget.create(bytesPerSecond).outbound();
+        this.throttle = throttle;
         this.finishedMicros = new AtomicLongArray(context.archive().getRanges().getCount());
     }
 
@@ -111,15 +117,10 @@ final class BaseWriter {
                 BaseScan.Chunk chunk;
                 do {
                     chunk = readChunk(range, scan);
-                    byte[] contents = ExtentCodec.encodeRows(
-                            chunk.isLast()
-                                    ? Stream.concat(chunk.rows().stream(), extraRows.stream())
-                                            .toList()
-                                    : chunk.rows());
-                    writer.addExtent(chunk.interval().withEnd(chunk.interval().from()), contents);
-                    byteCount += contents.length;
+                    int chunkBytes = addRows(writer, chunk, chunk.isLast() ? extraRows : List.of());
+                    byteCount += chunkBytes;
                     Thread.sleep(Duration.of(
-                            throttle.reserve(contents.length, CopyPriority.MOVE, EventLoop.getMonotonicMicros()),
+                            throttle.reserve(chunkBytes, CopyPriority.MOVE, EventLoop.getMonotonicMicros()),
                             ChronoUnit.MICROS));
                 } while (!chunk.isLast() && writer.getByteCount() < TARGET_PART_BYTES);
                 String key = new BaseKey(chunk.interval(), scanId, partIndex, chunk.isLast()).toString();
@@ -130,6 +131,28 @@ final class BaseWriter {
                 }
             }
         }
+    }
+
+    /** Encodes and compresses within the background budget, and returns the size of the rows. */
+    private int addRows(ObjectWriter writer, BaseScan.Chunk chunk, List<Row> extraRows) throws IOException {
+        List<Row> rows = extraRows.isEmpty()
+                ? chunk.rows()
+                : Stream.concat(chunk.rows().stream(), extraRows.stream()).toList();
+        AtomicInteger byteCount = new AtomicInteger();
+        try {
+            context.budget().runTask(() -> {
+                byte[] contents = ExtentCodec.encodeRows(rows);
+                byteCount.set(contents.length);
+                try {
+                    writer.addExtent(chunk.interval().withEnd(chunk.interval().from()), contents);
+                } catch (IOException e) {
+                    throw new UncheckedIOException(e);
+                }
+            });
+        } catch (UncheckedIOException e) {
+            throw requireNonNull(e.getCause());
+        }
+        return byteCount.get();
     }
 
     private BaseScan.Chunk readChunk(int range, BaseScan scan) throws IOException {

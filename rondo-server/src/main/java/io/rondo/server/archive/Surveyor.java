@@ -3,6 +3,7 @@ package io.rondo.server.archive;
 import static java.util.Objects.requireNonNull;
 
 import io.rondo.archive.catalog.ArchiveContents;
+import io.rondo.archive.catalog.ArchiveScrubber;
 import io.rondo.archive.catalog.Catalog;
 import io.rondo.archive.catalog.CatalogLoader;
 import io.rondo.archive.catalog.RestoreHolds;
@@ -16,7 +17,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Lists the archive, requests base copies, and deletes what is no longer needed. The live node with the lowest ID does so. Every
+ * Lists the archive, requests base copies, deletes what is no longer needed, and scrubs the rest. The live node with the lowest ID does so. Every
  * step rests only on the listing, so it does no harm if two nodes do.
  */
 final class Surveyor {
@@ -30,6 +31,7 @@ final class Surveyor {
     private static final Duration MERGED_INPUT_LIFETIME = Duration.ofSeconds(60);
 
     private final ArchiveContext context;
+    private final ArchiveScrubber scrubber;
     private CatalogLoader loader;
     private Set<String> mergedInputKeys = Set.of();
     private long nextSurveyNanos = System.nanoTime();
@@ -38,6 +40,7 @@ final class Surveyor {
 
     Surveyor(ArchiveContext context) {
         this.context = context;
+        this.scrubber = new ArchiveScrubber(context.archive());
         this.loader = new CatalogLoader(context.archive());
     }
 
@@ -48,17 +51,18 @@ final class Surveyor {
     }
 
     synchronized Catalog loadCatalog() throws IOException {
-        return loader.loadCatalog();
+        return loader.loadCatalogWithReports();
     }
 
-    void surveyIfDue() throws IOException {
+    void surveyIfDue() throws IOException, InterruptedException {
         long startNanos = System.nanoTime();
         if (!isLowestLiveNode()) {
             forgetCatalog();
         } else if (startNanos - nextSurveyNanos >= 0) {
-            surveyArchive();
+            Catalog catalog = surveyArchive();
             nextSurveyNanos =
                     startNanos + Math.max(INTERVAL.toNanos(), INTERVAL_IN_DURATIONS * (System.nanoTime() - startNanos));
+            scrubber.scrubNextObjects(catalog);
         }
     }
 
@@ -73,7 +77,7 @@ final class Surveyor {
                         && context.membership().getHealth(node.id()).isUp());
     }
 
-    private void surveyArchive() throws IOException {
+    private Catalog surveyArchive() throws IOException {
         ArchiveConfig config = context.config();
         long nowMicros = context.getClusterMicros();
         Catalog catalog = loadCatalog();
@@ -93,6 +97,7 @@ final class Surveyor {
             mergedInputKeys = keys;
             nextInputDeletionNanos = System.nanoTime() + MERGED_INPUT_LIFETIME.toNanos();
         }
+        return catalog;
     }
 
     private void logNewDefects(ArchiveContents contents) {
