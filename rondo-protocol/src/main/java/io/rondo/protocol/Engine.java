@@ -175,9 +175,9 @@ public final class Engine implements Database {
     }
 
     /** See {@link io.rondo.protocol.barrier.ExpiryBounds#requestBound}. */
-    public void requestExpiryBound(int range, Callback<ExpiryBound> callback) {
+    public void requestExpiryBound(Span span, Callback<ExpiryBound> callback) {
         components.maintenance.wake();
-        components.expiryBounds.requestBound(range, callback);
+        components.expiryBounds.requestBound(span, callback);
     }
 
     public ScrubCursor getScrubCursor() {

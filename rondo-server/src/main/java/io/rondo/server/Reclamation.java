@@ -8,6 +8,7 @@ import io.rondo.protocol.api.Callback;
 import io.rondo.protocol.api.Database;
 import io.rondo.protocol.api.ExpiryBound;
 import io.rondo.protocol.host.Clock;
+import io.rondo.protocol.row.Span;
 import io.rondo.server.routing.EngineGroup;
 import io.rondo.storage.Storage;
 import java.util.function.Supplier;
@@ -36,8 +37,10 @@ final class Reclamation {
             }
 
             @Override
-            public void requestBound(int range, Callback<ExpiryBound> callback) {
-                engines.runOnOwner(range, engine -> engine.requestExpiryBound(range, callback));
+            public void requestBound(Span span, Callback<ExpiryBound> callback) {
+                engines.runOnOwner(
+                        view.getRanges().getRange(span.getFirstToken()),
+                        engine -> engine.requestExpiryBound(span, callback));
             }
         };
         expiry = new LocalExpiry(

@@ -14,6 +14,7 @@ import io.rondo.protocol.ring.ClockGaps;
 import io.rondo.protocol.ring.Ranges;
 import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.RowFilter;
+import io.rondo.protocol.row.Span;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -43,15 +44,15 @@ public final class LocalExpiry implements RowFilter {
         boolean holdsRange(int range);
 
         /** See {@link io.rondo.protocol.Engine#requestExpiryBound}. */
-        void requestBound(int range, Callback<ExpiryBound> callback);
+        void requestBound(Span span, Callback<ExpiryBound> callback);
     }
 
-    private record RangeBound(RowFilter filter, Horizon horizon) {}
+    private record RangeBound(RowFilter filter, Horizon horizon, long fenceVersion) {}
 
     /** @param isRetiredTable of a schema that no statement could precede any more when the pass began */
     private record Pass(long fenceVersion, IntPredicate isRetiredTable, Horizon expiredTimes) {}
 
-    private static final RangeBound NO_BOUND = new RangeBound(RowFilter.NONE, Horizon.EMPTY);
+    private static final RangeBound NO_BOUND = new RangeBound(RowFilter.NONE, Horizon.EMPTY, -1);
 
     private final Database database;
     private final Replicas replicas;
@@ -187,8 +188,12 @@ public final class LocalExpiry implements RowFilter {
         });
     }
 
+    /** A read of the whole range also waits for the transactions of older schemas and feature levels. Otherwise the horizon suffices. */
     private void requestBound(int range, Pass rangePass) {
-        replicas.requestBound(range, new Callback<>() {
+        Span span = bounds.get(range).fenceVersion() == rangePass.fenceVersion()
+                ? Span.ofKey(Horizon.getKey(ranges.getLastToken(range)))
+                : new Span(ranges.getStartKey(range), ranges.getEndKey(range), true, 1, Span.UNLIMITED);
+        replicas.requestBound(span, new Callback<>() {
             @Override
             public void onSuccess(ExpiryBound bound) {
                 bounds.set(range, createRangeBound(bound, rangePass));
@@ -204,7 +209,7 @@ public final class LocalExpiry implements RowFilter {
 
     /** A table must also be retired now, because a recovery of the metadata range with data loss can undo that. */
     private RangeBound createRangeBound(ExpiryBound bound, Pass rangePass) {
-        Horizon horizon = bound.lastRows().stream()
+        Horizon horizon = bound.rows().stream()
                 .filter(row -> Horizon.isKey(row.key()))
                 .map(row -> Horizon.decode(row.value()))
                 .findAny()
@@ -215,6 +220,7 @@ public final class LocalExpiry implements RowFilter {
                 .and(id -> currentFilter.isRetiredTable().test(id));
         return new RangeBound(
                 new GarbageFilter(bound.clusterMicros(), bound.gaps(), isRetiredTable, expiredTimes::contains),
-                horizon);
+                horizon,
+                rangePass.fenceVersion());
     }
 }

@@ -3,6 +3,7 @@ package io.rondo.cql.select;
 import static java.util.Objects.requireNonNull;
 
 import io.rondo.cql.command.ReadCommand;
+import io.rondo.cql.command.ReclaimCommand;
 import io.rondo.cql.row.Limits;
 import io.rondo.cql.row.Partition;
 import io.rondo.cql.row.Slice;
@@ -23,6 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads in whose result the expiry of every cell is settled by {@link ReadResult#committedMicros}.
@@ -163,6 +165,17 @@ final class ConsistentReads {
             }
         }
         return false;
+    }
+
+    /** An expired row with which a truncated page of {@code result} ends, or null. */
+    static @Nullable Row findExpiredLastRow(ReadResult result, Clock clock) {
+        return result.pages().stream()
+                .filter(Page::isTruncated)
+                .map(page -> page.rows().getLast())
+                .filter(row ->
+                        ReclaimCommand.isExpiredRow(row.value(), result.observedMicros(), getGaps(result, clock)))
+                .findFirst()
+                .orElse(null);
     }
 
     /** The gaps with which the rows of {@code result} are judged. */

@@ -16,6 +16,7 @@ import io.rondo.protocol.api.Callback;
 import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.api.ReadResult;
 import io.rondo.protocol.row.Page;
+import io.rondo.protocol.row.Row;
 import io.rondo.protocol.row.Span;
 import java.util.ArrayList;
 import java.util.List;
@@ -73,6 +74,7 @@ final class SnapshotReader implements Callback<ReadResult> {
     private int reclaimCount;
     private boolean hasReservation;
     private boolean hasFailedFetch;
+    private boolean hasRaisedCommittedTime;
 
     /** Whether no fetch can supply more rows than the last one. */
     private boolean isAtFetchLimit;
@@ -150,7 +152,7 @@ final class SnapshotReader implements Callback<ReadResult> {
             return;
         }
         if (ConsistentReads.hasUnsettledRow(result, execution.getClock())) {
-            ConsistentReads.readByCommand(execution.getDatabase(), execution.getClock(), fetchedSpans, this);
+            settleExpiry(result);
             return;
         }
         ResultBuilder builder = ResultBuilder.take(query);
@@ -179,6 +181,26 @@ final class SnapshotReader implements Callback<ReadResult> {
         } else {
             reclaimAndFetch(result, ParallelReads.countBytes(result) >= LARGE_FETCH_BYTES && needsStream(builder));
         }
+    }
+
+    /**
+     * A command skips expired rows without a limit, and blocks their token meanwhile. So if more of those may follow, a command on one
+     * key first raises the committed time of the token, and the fetch is repeated.
+     */
+    private void settleExpiry(ReadResult result) {
+        Row lastRow = hasRaisedCommittedTime || !ConsistentReads.isSingleToken(fetchedSpans)
+                ? null
+                : ConsistentReads.findExpiredLastRow(result, execution.getClock());
+        if (lastRow == null) {
+            ConsistentReads.readByCommand(execution.getDatabase(), execution.getClock(), fetchedSpans, this);
+            return;
+        }
+        hasRaisedCommittedTime = true;
+        ConsistentReads.readByCommand(
+                execution.getDatabase(),
+                execution.getClock(),
+                List.of(Span.ofKey(lastRow.key())),
+                Callbacks.then(this, _ -> readSpans()));
     }
 
     /** Takes the page from the next snapshot, because several drivers take an empty page for the end of the result. */

@@ -6,6 +6,7 @@ import io.rondo.cql.plan.Plan;
 import io.rondo.cql.testing.CheckedDatabase;
 import io.rondo.cql.testing.TestSession;
 import io.rondo.cql.type.Values;
+import io.rondo.protocol.api.Command;
 import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.ring.ClockGaps;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -114,6 +115,29 @@ final class ExpiryTest {
                 .containsExactly("30000");
         assertThat(database.getRowCount()).isLessThan(35_000);
         assertThat(session.run("SELECT slot FROM leases WHERE name = 'a'")).containsExactly("30000");
+    }
+
+    @Test
+    void firstQueryAfterAnExpirySkipsNoRowsInATransaction() {
+        insertLiveRowAmongExpiredOnes();
+        database.getCommands().clear();
+
+        assertThat(session.run("SELECT slot FROM leases WHERE name = 'a' LIMIT 1"))
+                .containsExactly("30000");
+        assertThat(database.getCommands())
+                .filteredOn(Command::isReadOnly)
+                .flatMap(Command::getReads)
+                .isNotEmpty()
+                .allMatch(span -> span.end() == null);
+    }
+
+    @Test
+    void transactionDeletesTheExpiredRowsThatItSkips() {
+        insertLiveRowAmongExpiredOnes();
+
+        session.run("BEGIN TRANSACTION LET oldest = (SELECT slot FROM leases WHERE name = 'a' LIMIT 1);"
+                + " SELECT oldest.slot; COMMIT TRANSACTION");
+        assertThat(database.getRowCount()).isEqualTo(30_001);
     }
 
     /** Each of those transactions reads its rows again, which makes the query four times slower than its reads. */

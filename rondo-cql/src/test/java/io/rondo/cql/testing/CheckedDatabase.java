@@ -3,8 +3,8 @@ package io.rondo.cql.testing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rondo.cql.command.Commands;
-import io.rondo.cql.index.IndexCommands;
 import io.rondo.cql.command.ReclaimCommand;
+import io.rondo.cql.index.IndexCommands;
 import io.rondo.cql.reclaim.CqlExpiryRules;
 import io.rondo.cql.reclaim.GarbageFilter;
 import io.rondo.cql.reclaim.LocalExpiry;
@@ -179,11 +179,10 @@ public final class CheckedDatabase implements Database, Clock, LocalExpiry.Repli
     }
 
     @Override
-    public void requestBound(int range, Callback<ExpiryBound> callback) {
-        Span lastRow = new Span(RANGES.getStartKey(range), RANGES.getEndKey(range), true, 1, Span.UNLIMITED);
+    public void requestBound(Span span, Callback<ExpiryBound> callback) {
         if (failure == null) {
             callback.onSuccess(
-                    new ExpiryBound(nowMicros, gaps, lastRow.readFrom(rows).rows()));
+                    new ExpiryBound(nowMicros, gaps, span.readFrom(rows).rows()));
         } else {
             callback.onFailure(failure);
         }

@@ -6,7 +6,6 @@ import io.rondo.protocol.api.ExpiryBound;
 import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.api.ReadResult;
 import io.rondo.protocol.read.Reader;
-import io.rondo.protocol.ring.Ranges;
 import io.rondo.protocol.ring.Ring;
 import io.rondo.protocol.row.Span;
 import io.rondo.protocol.runtime.DiskSpaceGuard;
@@ -49,16 +48,14 @@ public final class ExpiryBounds {
         this.barriers = barriers;
     }
 
-    /** Passes on a bound at the current time, with the last row of the range. It fails unless this engine is a current replica. */
-    public void requestBound(int rangeIndex, Callback<ExpiryBound> callback) {
-        RangeState range = state.findRange(rangeIndex);
+    /** Reads {@code span}, and passes on a bound of its range at the current time. It fails unless this engine is a current replica. */
+    public void requestBound(Span span, Callback<ExpiryBound> callback) {
+        RangeState range = state.findRangeOfToken(span.getFirstToken());
         if (range == null || !ring.getFeatureLevel().supportsRelease07()) {
             callback.onFailure(Failure.UNAVAILABLE);
             return;
         }
-        Ranges ranges = ring.getRanges();
-        Span lastRow = new Span(ranges.getStartKey(rangeIndex), ranges.getEndKey(rangeIndex), true, 1, Span.UNLIMITED);
-        reader.readLocally(List.of(lastRow), new Callback<>() {
+        reader.readLocally(List.of(span), new Callback<>() {
             @Override
             public void onSuccess(ReadResult result) {
                 if (!scheduler.isClusterTimeConfirmed()) {

@@ -13,7 +13,6 @@ import io.rondo.protocol.api.Database;
 import io.rondo.protocol.api.ExpiryBound;
 import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.api.ReadResult;
-import io.rondo.protocol.ring.Ranges;
 import io.rondo.protocol.row.Span;
 import io.rondo.simulator.cluster.NodeProcess;
 import io.rondo.simulator.core.Environment;
@@ -103,10 +102,9 @@ record CqlNode(NodeProcess process) implements Database, LocalExpiry.Replicas {
     }
 
     @Override
-    public void requestBound(int range, Callback<ExpiryBound> callback) {
-        process.getLoops()
-                .get(Ranges.getLoopIndex(range, process.getLoops().size()))
-                .execute(engine -> engine.requestExpiryBound(range, deferCallback(callback)));
+    public void requestBound(Span span, Callback<ExpiryBound> callback) {
+        process.getLoop(span.getFirstToken())
+                .execute(engine -> engine.requestExpiryBound(span, deferCallback(callback)));
     }
 
     /** As in a server, a callback never runs inside an engine. */

@@ -180,7 +180,7 @@ final class CompactionFilters implements AutoCloseable {
         try {
             MemorySegment keptValue = FilteredValue.filterValue(
                     filter,
-                    ALL_MEMORY.asSlice(keyAddress, keyLength).toArray(JAVA_BYTE),
+                    FilteredValue.copyBytes(ALL_MEMORY, keyAddress, keyLength),
                     ALL_MEMORY.asSlice(valueAddress, valueLength));
             if (keptValue == null) {
                 return REMOVE;

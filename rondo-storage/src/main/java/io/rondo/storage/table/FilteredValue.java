@@ -12,8 +12,7 @@ public final class FilteredValue {
 
     /** As {@link RowFilter#filterValue}. A shorter value is on the heap. */
     public static @Nullable MemorySegment filterValue(RowFilter filter, byte[] key, MemorySegment value) {
-        byte[] bytes = value.asSlice(0, Math.min(value.byteSize(), RowFilter.VALUE_PREFIX_LENGTH))
-                .toArray(JAVA_BYTE);
+        byte[] bytes = copyBytes(value, 0, Math.min(value.byteSize(), RowFilter.VALUE_PREFIX_LENGTH));
         if (bytes.length < value.byteSize() && filter.needsWholeValue(key, bytes)) {
             bytes = value.toArray(JAVA_BYTE);
         }
@@ -22,5 +21,12 @@ public final class FilteredValue {
             return null;
         }
         return keptBytes.length == bytes.length ? value : MemorySegment.ofArray(keptBytes);
+    }
+
+    /** Unlike {@link MemorySegment#toArray}, it creates no further segment. */
+    public static byte[] copyBytes(MemorySegment source, long offset, long length) {
+        byte[] bytes = new byte[Math.toIntExact(length)];
+        MemorySegment.copy(source, JAVA_BYTE, offset, bytes, 0, bytes.length);
+        return bytes;
     }
 }
