@@ -112,6 +112,15 @@ define_mutations! {
     AnchorInvalidateOnOtherToken => "disjoint-anchor",
     AnchorRecoverNeedsEveryToken => "disjoint-anchor",
     AnchorSkipOrderedDependency => "disjoint-anchor",
+    SurveyOfMajority => "non-member-reboot",
+    SurveyOmitsFence => "barrier-reboot",
+    SurveyWitnessesNothing => "non-member-reboot",
+    SurveyOmitsTimestamp => "non-member-reboot",
+    SurveyOmitsPromise => "non-member-reboot",
+    SurveyedTxnIsDisowned => "non-member-reboot",
+    VoteAfterSurvey => "non-member-reboot",
+    PromiseBeforeSurvey => "non-member-reboot",
+    DoubtfulPromiseCounts => "non-member-reboot",
 }
 
 #[derive(Clone, Debug)]
@@ -132,6 +141,8 @@ pub struct Config {
     pub is_client_visible_only: bool,
     /// True: three of the four transactions have an anchor if they have two tokens.
     pub has_anchors: bool,
+    /// True: nodes also reboot, one of them on an older copy of its disk.
+    pub has_reboots: bool,
     pub mutations: u128,
 }
 
@@ -142,6 +153,9 @@ impl Config {
     pub fn create_scenario(name: &str) -> Config {
         if let Some(base_name) = name.strip_suffix("-anchor") {
             return Config { has_anchors: true, ..Config::create_scenario(base_name) };
+        }
+        if let Some(base_name) = name.strip_suffix("-reboot") {
+            return Config { has_reboots: true, ..Config::create_scenario(base_name) };
         }
         let create = |node_count, old_replicas, new_replicas, max_restarts, max_barriers| Config {
             node_count,
@@ -155,6 +169,7 @@ impl Config {
             has_execution: true,
             is_client_visible_only: false,
             has_anchors: false,
+            has_reboots: false,
             mutations: 0,
         };
         let create_static = |nodes, replicas, restarts, barriers| create(nodes, replicas, replicas, restarts, barriers);
@@ -170,7 +185,9 @@ impl Config {
             "two-shard-barrier" => create_static(5, [0b00111, 0b11100], 3, 3),
             "move" => create(4, [0b0111, 0], [0b1110, 0], 3, 4),
             "two-shard-move" => create(5, [0b00111, 0b11100], [0b01110, 0b11100], 3, 5),
-            _ => panic!("unknown scenario {name:?}; expected one of: {SCENARIOS}, optionally followed by -anchor"),
+            _ => panic!(
+                "unknown scenario {name:?}; expected one of: {SCENARIOS}, optionally followed by -anchor or -reboot"
+            ),
         }
     }
 

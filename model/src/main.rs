@@ -8,6 +8,7 @@ mod execute;
 mod exhaustive;
 mod invariants;
 mod random;
+mod reboot;
 mod recover;
 mod state;
 #[cfg(test)]

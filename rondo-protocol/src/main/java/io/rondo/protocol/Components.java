@@ -41,6 +41,7 @@ import io.rondo.protocol.replica.DecisionSource;
 import io.rondo.protocol.replica.DependencyWaits;
 import io.rondo.protocol.replica.Learner;
 import io.rondo.protocol.replica.MemoryGuard;
+import io.rondo.protocol.replica.RebootSurvey;
 import io.rondo.protocol.replica.RestartHandshake;
 import io.rondo.protocol.replica.RetainedOutcomes;
 import io.rondo.protocol.replica.RowDamage;
@@ -68,6 +69,10 @@ import io.rondo.protocol.scrub.Scrubber;
 import io.rondo.protocol.state.CachePrefetcher;
 import io.rondo.protocol.state.RangeState;
 import io.rondo.protocol.state.ReplicaState;
+import io.rondo.protocol.txn.Dependencies;
+import io.rondo.protocol.txn.Timestamp;
+import io.rondo.protocol.txn.TxnRef;
+import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 
@@ -90,6 +95,9 @@ final class Components {
     final DecisionRelay relay;
     final ReplicaState state;
     final RestartHandshake handshake;
+    final RebootSurvey survey;
+    final FailureDetector failureDetector;
+    private final DependencyWaits waits;
     final Watermarks watermarks;
     final RetainedOutcomes retainedOutcomes;
     final DecisionSource decisions;
@@ -135,7 +143,7 @@ final class Components {
         ring = new Ring(topology);
         scheduler = new Scheduler(clock);
         peers = new Peers(self.getAddress(), settings, scheduler, host.network(), ring::isMember, ring::getMemberCount);
-        FailureDetector failureDetector = new FailureDetector(self, settings, scheduler, peers);
+        failureDetector = new FailureDetector(self, settings, scheduler, peers);
         RoundTrips roundTrips = new RoundTrips(self, settings, scheduler, peers, failureDetector);
         FlowControl flowControl = new FlowControl(self, scheduler, peers);
         outbox = new Outbox(host, self, settings, ring, scheduler, peers, dispatcher::dispatch);
@@ -159,8 +167,29 @@ final class Components {
         prefetcher = state.createPrefetcher();
         voteHold = new VoteHold(ring, scheduler, outbox, state, dispatcher::dispatchParked);
         watermarks = new Watermarks(self, settings, ring, scheduler, failureDetector, outbox, observer, state);
+        survey = new RebootSurvey(
+                self,
+                ring,
+                failureDetector,
+                roundTrips,
+                retransmitter,
+                outbox,
+                observer,
+                state,
+                watermarks,
+                this::onSurveyEnd);
         handshake = new RestartHandshake(
-                self, ring, scheduler, failureDetector, roundTrips, retransmitter, outbox, observer, state, watermarks);
+                self,
+                ring,
+                scheduler,
+                failureDetector,
+                roundTrips,
+                retransmitter,
+                outbox,
+                observer,
+                state,
+                watermarks,
+                survey);
         TransferThrottle throttle = new TransferThrottle(
                 self,
                 settings,
@@ -192,8 +221,7 @@ final class Components {
                 replicator,
                 this::executeForCoordinator);
         frontierFetcher = new FrontierFetcher(ring, scheduler, roundTrips, state, decisions, watermarks, resolver);
-        DependencyWaits waits =
-                new DependencyWaits(settings, ring, scheduler, roundTrips, retransmitter, state, frontierFetcher);
+        waits = new DependencyWaits(settings, ring, scheduler, roundTrips, retransmitter, state, frontierFetcher);
         StallDetector stalls = new StallDetector(settings, ring, scheduler, roundTrips, state, waits);
         voteDeferral = new VoteDeferral(settings.limits(), ring, scheduler, observer, state, waits, stalls);
         memoryGuard = new MemoryGuard(self, settings, ring, scheduler, journal, rowStore, diskSpaceGuard, state);
@@ -218,6 +246,7 @@ final class Components {
                 schemaFence,
                 state,
                 handshake,
+                survey,
                 decisions,
                 stalls,
                 memoryGuard);
@@ -365,6 +394,14 @@ final class Components {
                 checkpointer,
                 diskSpaceGuard,
                 memoryGuard);
+    }
+
+    /** Doubtful transactions are resolved at once, while all the replicas that their recovery needs are up. */
+    private void onSurveyEnd(RangeState range, List<TxnRef> doubtfulRefs) {
+        handshake.startAfterSurvey(range, doubtfulRefs);
+        for (TxnRef ref : doubtfulRefs) {
+            waits.await(range, ref.token(), new Dependencies(Timestamp.ZERO, List.of(ref.id())), null, _ -> {});
+        }
     }
 
     private void executeForCoordinator(Commit commit) {

@@ -53,12 +53,16 @@ import io.rondo.protocol.message.Rows;
 import io.rondo.protocol.message.RowsTooLarge;
 import io.rondo.protocol.message.Scrub;
 import io.rondo.protocol.message.ScrubReply;
+import io.rondo.protocol.message.Survey;
+import io.rondo.protocol.message.SurveyReply;
+import io.rondo.protocol.message.SurveyReport;
 import io.rondo.protocol.message.Vote;
 import io.rondo.protocol.runtime.Address;
 import io.rondo.protocol.state.RangeState;
 import io.rondo.protocol.state.TxnState;
 import io.rondo.protocol.txn.Ballot;
 import io.rondo.protocol.txn.Definition;
+import java.util.stream.LongStream;
 
 /** Passes each message to the components that handle it, or parks it until they may. */
 final class Dispatcher {
@@ -137,7 +141,13 @@ final class Dispatcher {
             }
             case ReadCommandRows read ->
                 components.rowSource.onReadRows(sender, read.request(), read.commandIndex(), read.maxBytes());
-            case OutcomeQuery query -> components.outcomeSearch.onQuery(sender, query);
+            case OutcomeQuery query -> {
+                if (LongStream.of(query.tokens())
+                        .mapToInt(components.ring::getRange)
+                        .noneMatch(components.survey::isWithheld)) {
+                    components.outcomeSearch.onQuery(sender, query);
+                }
+            }
         }
     }
 
@@ -172,6 +182,7 @@ final class Dispatcher {
             case RepairRequest request -> components.rowRepair.onRequest(sender, range, request);
             case FilteredScrub scrub -> components.scrubber.onFilteredScrub(sender, range, scrub);
             case Scrub scrub -> components.scrubber.onScrub(sender, range, scrub);
+            case Survey survey -> components.survey.onSurvey(sender, range, survey);
             case RestartNotice notice -> {
                 components.peers.onRestart(notice.notice());
                 components.handshake.onNotice(sender, range, notice.notice());
@@ -206,6 +217,8 @@ final class Dispatcher {
             case ForwardedResult result -> components.reader.onForwardedResult(result);
             case ReadRefusal refusal -> components.reader.onRefusal(sender, refusal);
             case BarrierReply reply -> components.barriers.onReply(sender, reply);
+            case SurveyReply reply -> components.survey.onReply(sender, reply);
+            case SurveyReport report -> components.failureDetector.onSurveyReport(sender.nodeId(), report);
             case NoticeStored stored -> components.handshake.onNoticeStored(sender, stored);
             case ScrubReply reply -> components.scrubber.onReply(sender, reply);
             case RepairReply reply -> components.rowRepair.onReply(sender, reply);
@@ -228,6 +241,7 @@ final class Dispatcher {
     private void answerPing(Address sender, Ping ping) {
         components.admission.sendBackoffIfShedding(sender);
         components.diskSpaceGuard.sendReportIfUnderPressure(sender);
+        components.survey.sendReportIfWaiting(sender);
         components.outbox.send(sender, new Pong(ping.sentMicros()));
     }
 

@@ -6,6 +6,7 @@ import io.rondo.protocol.api.Command;
 import io.rondo.protocol.api.Database;
 import io.rondo.protocol.api.DeadlineDatabase;
 import io.rondo.protocol.api.ExpiryBound;
+import io.rondo.protocol.api.DiskEvidence;
 import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.api.HealthAssessment;
 import io.rondo.protocol.api.ReadResult;
@@ -27,6 +28,7 @@ import io.rondo.protocol.message.Pong;
 import io.rondo.protocol.message.PreAccept;
 import io.rondo.protocol.message.Probe;
 import io.rondo.protocol.message.Scrub;
+import io.rondo.protocol.replica.RebootSurvey;
 import io.rondo.protocol.ring.Placement;
 import io.rondo.protocol.ring.RangeStatus;
 import io.rondo.protocol.ring.Topology;
@@ -36,6 +38,8 @@ import io.rondo.protocol.runtime.ResponseQueries;
 import io.rondo.protocol.state.RangeState;
 import io.rondo.protocol.state.ScrubCursor;
 import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The protocol of one event loop: coordinator for the requests given to it, and replica for the ranges that the loop
@@ -51,12 +55,38 @@ public final class Engine implements Database {
         components = new Components(host, settings, topology);
     }
 
-    /** Replays the journal and starts the restart handshake. */
-    public void start() {
+    /**
+     * Replays the journal and starts the restart handshake.
+     *
+     * @param evidence null if the disk is known to be current. Otherwise a {@link RebootSurvey} precedes the handshake.
+     */
+    public void start(@Nullable DiskEvidence evidence) {
+        if (evidence != null) {
+            components.survey.withholdRanges();
+        }
         components.state.replayJournal();
         reconcileRanges();
         components.state.getRanges().forEach(components.learner::advanceRange);
+        if (evidence != null) {
+            components.survey.setEvidence(evidence);
+        }
         components.scheduler.finishStep();
+    }
+
+    public void setDiskEvidence(DiskEvidence evidence) {
+        components.survey.setEvidence(evidence);
+        components.maintenance.wake();
+    }
+
+    /** See {@link RebootSurvey#trustDisk}. */
+    public void trustDisk() {
+        components.survey.trustDisk();
+        components.maintenance.wake();
+    }
+
+    /** See {@link RebootSurvey#listAwaitedPeerIds}. */
+    public Set<Integer> listAwaitedPeerIds() {
+        return components.survey.listAwaitedPeerIds();
     }
 
     /** Installs a newer topology, which the host has made durable. */

@@ -1,6 +1,7 @@
 package io.rondo.server;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toSet;
 
 import io.rondo.membership.Membership;
 import io.rondo.membership.register.RegisterName;
@@ -10,6 +11,8 @@ import io.rondo.membership.rollback.RollbackCheck;
 import io.rondo.membership.state.AdminResult;
 import io.rondo.membership.state.ClusterState;
 import io.rondo.membership.state.Node;
+import io.rondo.protocol.Engine;
+import io.rondo.protocol.api.DiskEvidence;
 import io.rondo.server.disk.DataDirectory;
 import io.rondo.server.disk.DiskMarker;
 import io.rondo.server.disk.InvalidDiskException;
@@ -18,13 +21,16 @@ import io.rondo.server.peer.Connector;
 import io.rondo.server.peer.Handshaker;
 import io.rondo.server.peer.LocalMember;
 import io.rondo.server.peer.PeerDirectory;
+import io.rondo.server.routing.EngineGroup;
 import java.io.IOException;
 import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,8 +50,13 @@ final class DiskGuard implements RollbackCheck.Host {
     private final Membership membership;
     private final UUID hostId;
     private final RollbackCheck check;
+    private final Function<@Nullable DiskEvidence, CompletableFuture<EngineGroup>> engineStarter;
     private final CompletableFuture<Optional<DiskMarker>> result = new CompletableFuture<>();
 
+    /** Completes once the engines have started, and have been sent all evidence so far. Null before the run is recorded. */
+    private @Nullable CompletableFuture<EngineGroup> engines;
+
+    /** @param engineStarter receives null if the disk is proven current */
     DiskGuard(
             EventLoop loop,
             DataDirectory directory,
@@ -53,7 +64,9 @@ final class DiskGuard implements RollbackCheck.Host {
             Connector connector,
             Handshaker handshaker,
             LocalMember member,
-            Membership membership) {
+            Membership membership,
+            Function<@Nullable DiskEvidence, CompletableFuture<EngineGroup>> engineStarter) {
+        this.engineStarter = engineStarter;
         this.membership = membership;
         this.loop = loop;
         this.directory = directory;
@@ -66,7 +79,7 @@ final class DiskGuard implements RollbackCheck.Host {
     }
 
     /**
-     * Completes once the disk is proven current and records this run, with the run's marker if the machine can keep one.
+     * Completes once the disk is proven current, with the run's marker if the machine can keep one.
      * Fails with an {@link InvalidDiskException} if the disk was rolled back.
      */
     CompletableFuture<Optional<DiskMarker>> checkDisk() {
@@ -87,6 +100,7 @@ final class DiskGuard implements RollbackCheck.Host {
         return peerIds.isEmpty()
                 ? Optional.empty()
                 : Optional.of("has no proof that its disk is current, and waits for the nodes " + peerIds
+                        + (engines == null ? "" : " on the ranges that it shares with them")
                         + ". Start them. If they are lost, and this disk was not restored from a copy, run"
                         + " 'rondo admin confirm-disk' with this node as --host");
     }
@@ -113,7 +127,35 @@ final class DiskGuard implements RollbackCheck.Host {
         var _ = loop.getIo().schedule(() -> loop.execute(task), delayMicros, TimeUnit.MICROSECONDS);
     }
 
-    /** A run without proof is not recorded, so restarts neither create a marker nor displace the earlier runs. */
+    @Override
+    public void onEvidence(DiskEvidence evidence) {
+        if (engines != null) {
+            runOnEngines(engine -> engine.setDiskEvidence(evidence));
+            return;
+        }
+        try {
+            // A marker that was no proof for this start would not follow this run, and could be taken for proof at the
+            // next.
+            DiskMarker.delete(directory.getPath());
+            directory.saveIdentity(member.identity());
+            engines = engineStarter.apply(evidence);
+        } catch (IOException e) {
+            result.completeExceptionally(e);
+        }
+    }
+
+    @Override
+    public void fetchAwaitedPeerIds(Consumer<Set<Integer>> callback) {
+        if (engines != null) {
+            var _ = engines.thenCompose(group -> group.query(Engine::listAwaitedPeerIds))
+                    .thenAcceptAsync(
+                            sets -> callback.accept(
+                                    sets.stream().flatMap(Set::stream).collect(toSet())),
+                            loop);
+        }
+    }
+
+    /** A run whose engines never start is not recorded, so restarts without proof do not displace the earlier runs. */
     @Override
     public void onDiskCurrent(String proof) {
         LOGGER.info("The disk is current: {}", proof);
@@ -122,12 +164,25 @@ final class DiskGuard implements RollbackCheck.Host {
             result.complete(createMarker());
         } catch (IOException e) {
             result.completeExceptionally(e);
+            return;
+        }
+        if (engines == null) {
+            engines = engineStarter.apply(null);
+        } else {
+            runOnEngines(Engine::trustDisk);
         }
     }
 
     @Override
     public void onDiskRolledBack(String reason) {
         result.completeExceptionally(new InvalidDiskException(reason));
+    }
+
+    private void runOnEngines(Consumer<Engine> action) {
+        engines = requireNonNull(engines).thenApply(group -> {
+            group.runOnEach(action);
+            return group;
+        });
     }
 
     private void warnWhileWaiting() {

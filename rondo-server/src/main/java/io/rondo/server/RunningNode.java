@@ -28,6 +28,7 @@ import io.rondo.membership.state.NodeState;
 import io.rondo.protocol.Engine;
 import io.rondo.protocol.Settings;
 import io.rondo.protocol.api.Callback;
+import io.rondo.protocol.api.DiskEvidence;
 import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.api.Register;
 import io.rondo.protocol.api.WriteOrigin;
@@ -278,14 +279,17 @@ final class RunningNode implements MembershipListener, AdministeredNode {
         applyPolicy(state.policy());
         handshaker.setMember(localMember);
         driverView = new DriverView(membership, controlLoop, schemaFence, state, nodeId, incarnation);
-        diskGuard =
-                new DiskGuard(controlLoop, directory, peerDirectory, connector, handshaker, localMember, membership);
+        diskGuard = new DiskGuard(
+                controlLoop, directory, peerDirectory, connector, handshaker, localMember, membership, evidence -> {
+                    controlLoop.execute(() -> startEngines(localMember, evidence));
+                    return startedEngines;
+                });
         var _ = diskGuard.checkDisk().whenComplete((marker, failure) -> {
             if (failure != null) {
                 termination.completeExceptionally(failure);
             } else {
                 diskMarker = marker.orElse(null);
-                controlLoop.execute(() -> startEngines(localMember));
+                updateDiskMarker();
             }
         });
     }
@@ -392,7 +396,7 @@ final class RunningNode implements MembershipListener, AdministeredNode {
         }
     }
 
-    private void startEngines(LocalMember localMember) {
+    private void startEngines(LocalMember localMember, @Nullable DiskEvidence evidence) {
         if (termination.isDone()) {
             return;
         }
@@ -411,7 +415,7 @@ final class RunningNode implements MembershipListener, AdministeredNode {
                 config.engineSettings().apply(identity.loopCount()));
         EngineGroup group = new EngineGroup(environment, localMember, requireNonNull(peerDirectory.findState()));
         engines = group;
-        var _ = group.start().thenRun(() -> {
+        var _ = group.start(evidence).thenRun(() -> {
             currentSettings.addListener(
                     settings -> group.setRates(settings.streamingBytesPerSecond(), settings.scrubIntervalMicros()));
             acceptor.setEngineTransports(group.getTransports());

@@ -24,7 +24,7 @@ import java.util.stream.Stream;
 public final class Campaign {
     /** The events that only membership or a range move causes. */
     private static final Set<Enum<?>> MOVE_EVENTS =
-            Set.of(Event.EPOCH_DRAINED, Event.RANGE_DROPPED, Failure.CLOCK_UNCONFIRMED);
+            Set.of(Event.EPOCH_DRAINED, Event.RANGE_DROPPED, Event.RANGE_SURVEYED, Event.TRANSACTION_DOUBTED, Failure.CLOCK_UNCONFIRMED);
 
     private static final Set<Enum<?>> ARCHIVE_EVENTS =
             Set.of(Event.ARCHIVE_TAKEOVER, Event.UNSEALED_OUTCOMES_DISCARDED);

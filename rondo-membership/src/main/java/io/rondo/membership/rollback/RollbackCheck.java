@@ -1,8 +1,11 @@
 package io.rondo.membership.rollback;
 
+import static java.util.stream.Collectors.toUnmodifiableSet;
+
 import io.rondo.membership.state.ClusterState;
 import io.rondo.membership.state.Node;
 import io.rondo.membership.state.NodeState;
+import io.rondo.protocol.api.DiskEvidence;
 import io.rondo.protocol.ring.NodeSet;
 import io.rondo.protocol.ring.Placement;
 import java.util.HashMap;
@@ -18,7 +21,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides whether a starting node's disk is current, before its engines start. Each of these is proof:
+ * Decides whether a starting node's disk is current. Each of these is proof:
  *
  * <ul>
  *   <li>the marker, which holds the node's progress in this machine's memory, outside the disk;
@@ -27,7 +30,10 @@ import org.jspecify.annotations.Nullable;
  *   <li>an operator's confirmation.
  * </ul>
  *
- * The peers are asked in any case, since the node may have run on another machine after it wrote the marker.
+ * Without a marker, the engines start once the metadata replicas have answered. They take part in each range whose other replicas have
+ * answered too, and the proof is complete when they await no peer.
+ *
+ * <p>The peers are asked in any case, since the node may have run on another machine after it wrote the marker.
  */
 public final class RollbackCheck {
     /** What a peer has {@code observed} of this node, and the newest topology and schema that it stores. */
@@ -44,6 +50,12 @@ public final class RollbackCheck {
 
         void schedule(long delayMicros, Runnable task);
 
+        /** Starts the engines with {@code evidence}, or passes it to the running ones. They survey the ranges that it proves. */
+        void onEvidence(DiskEvidence evidence);
+
+        /** Calls {@code callback} with the replicas that the engines wait for, once they have all earlier evidence. */
+        void fetchAwaitedPeerIds(Consumer<Set<Integer>> callback);
+
         void onDiskCurrent(String proof);
 
         void onDiskRolledBack(String reason);
@@ -54,12 +66,20 @@ public final class RollbackCheck {
 
     private static final long RETRY_INTERVAL_MICROS = 100_000;
 
+    private static final String PEER_PROOF = "all other replicas have answered";
+
     private final Host host;
     private final int nodeId;
     private final List<Progress> runs;
     private final @Nullable Progress marker;
     private final Map<Integer, Answer> answers = new HashMap<>();
     private final Set<Integer> pendingPeerIds = new HashSet<>();
+
+    /** What the engines were last given, or null before their start. */
+    private @Nullable DiskEvidence evidence;
+
+    private Set<Integer> awaitedPeerIds = Set.of();
+    private boolean isFetchingAwaitedPeers;
     private boolean hasOptionalTimeoutExpired;
     private boolean isFinished;
 
@@ -97,6 +117,11 @@ public final class RollbackCheck {
 
     /** The nodes whose answers the proof still lacks. Empty once the check has finished. */
     public NavigableSet<Integer> listMissingPeerIds() {
+        NavigableSet<Integer> peerIds = listUnansweredPeerIds();
+        return peerIds.isEmpty() && !isFinished ? new TreeSet<>(awaitedPeerIds) : peerIds;
+    }
+
+    private NavigableSet<Integer> listUnansweredPeerIds() {
         if (isFinished || marker != null) {
             return new TreeSet<>();
         }
@@ -182,7 +207,7 @@ public final class RollbackCheck {
     }
 
     private void retryUntilFinished() {
-        askPeers(listMissingPeerIds());
+        askPeers(listUnansweredPeerIds());
         acceptDiskIfProven();
         if (!isFinished) {
             host.schedule(RETRY_INTERVAL_MICROS, this::retryUntilFinished);
@@ -211,10 +236,41 @@ public final class RollbackCheck {
     }
 
     private void acceptDiskIfProven() {
-        if (!isFinished
-                && (pendingPeerIds.isEmpty() || hasOptionalTimeoutExpired)
-                && listMissingPeerIds().isEmpty()) {
-            acceptDisk(marker != null ? "it matches this machine's marker" : "all other replicas have answered");
+        if (isFinished || (evidence == null && !pendingPeerIds.isEmpty() && !hasOptionalTimeoutExpired)) {
+            return;
+        }
+        Set<Integer> missingPeerIds = listUnansweredPeerIds();
+        if (marker != null) {
+            acceptDisk("it matches this machine's marker");
+        } else if (!host.getState().topology().featureLevel().supportsRelease07()) {
+            if (missingPeerIds.isEmpty()) {
+                acceptDisk(PEER_PROOF);
+            }
+        } else if (evidence != null || missingPeerIds.isEmpty() || mayStartWithoutAllAnswers()) {
+            passEvidence(new DiskEvidence(
+                    answers.keySet().stream().filter(this::hasAnswered).collect(toUnmodifiableSet()), missingPeerIds));
+        }
+    }
+
+    /** A started run is recorded. In a full history it would displace one that a silent peer may know. */
+    private boolean mayStartWithoutAllAnswers() {
+        return hasMetadataMajorityAnswered() && runs.size() < Progress.MAX_RUN_COUNT;
+    }
+
+    private void passEvidence(DiskEvidence newEvidence) {
+        if (!newEvidence.equals(evidence)) {
+            evidence = newEvidence;
+            host.onEvidence(newEvidence);
+        }
+        if (newEvidence.missingPeerIds().isEmpty() && !isFetchingAwaitedPeers) {
+            isFetchingAwaitedPeers = true;
+            host.fetchAwaitedPeerIds(peerIds -> {
+                isFetchingAwaitedPeers = false;
+                awaitedPeerIds = peerIds;
+                if (peerIds.isEmpty() && !isFinished && newEvidence.equals(evidence)) {
+                    acceptDisk(PEER_PROOF);
+                }
+            });
         }
     }
 

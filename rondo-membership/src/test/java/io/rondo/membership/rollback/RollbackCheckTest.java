@@ -10,6 +10,7 @@ import io.rondo.membership.state.Node;
 import io.rondo.membership.state.NodeDescriptor;
 import io.rondo.membership.state.NodeState;
 import io.rondo.membership.state.Plan;
+import io.rondo.protocol.api.DiskEvidence;
 import io.rondo.protocol.ring.NodeSet;
 import io.rondo.protocol.ring.Placement;
 import io.rondo.protocol.ring.Ranges;
@@ -20,6 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -36,6 +38,8 @@ class RollbackCheckTest implements RollbackCheck.Host {
     private final Map<Integer, Consumer<Optional<Answer>>> callbacks = new HashMap<>();
     private final List<Runnable> timers = new ArrayList<>();
     private final List<String> verdicts = new ArrayList<>();
+    private @Nullable DiskEvidence evidence;
+    private Set<Integer> awaitedPeerIds = Set.of();
     private long schemaVersion = PEER_SCHEMA_VERSION;
     private ClusterState state = createState(1, NodeSet.of(1, 2, 3));
 
@@ -145,12 +149,51 @@ class RollbackCheckTest implements RollbackCheck.Host {
     }
 
     @Test
-    void rebootedNodeWithACurrentDiskStartsWhileOneReplicaIsDead() {
+    void rebootedNodeStartsItsEnginesWhileOneReplicaIsDead() {
+        RollbackCheck check = startCheck(null);
+        answer(COVERED, 1, 3, 4, 5, 6);
+        runTimers();
+        assertThat(evidence).isEqualTo(new DiskEvidence(Set.of(3, 4, 5, 6), Set.of(2)));
+        assertThat(check.listMissingPeerIds()).containsExactly(2);
+        assertThat(verdicts).isEmpty();
+
+        answer(LOST, 1, 2);
+        assertThat(verdicts).containsExactly("rolled back");
+    }
+
+    @Test
+    void enginesDoNotStartWithoutAMetadataMajority() {
         startCheck(null);
+        answer(COVERED, 1, 2, 3, 4);
+        runTimers();
+
+        assertThat(evidence).isNull();
+    }
+
+    @Test
+    void fullHistoryOfRunsNeedsAllAnswers() {
+        List<Progress> runs = IntStream.rangeClosed(1, Progress.MAX_RUN_COUNT)
+                .mapToObj(index -> new Progress(index, 10 + index, 500))
+                .toList();
+        new RollbackCheck(this, 1, runs, null).start();
         answer(COVERED, 1, 3, 4, 5, 6);
         runTimers();
 
-        KnownBug.expectFailure("K17", () -> assertThat(verdicts).containsExactly("current"));
+        assertThat(evidence).isNull();
+    }
+
+    @Test
+    void proofWaitsForTheSurveysOfTheEngines() {
+        awaitedPeerIds = Set.of(3);
+        RollbackCheck check = startCheck(null);
+        answer(COVERED, 1, 2, 3, 4, 5, 6);
+        runTimers();
+        assertThat(verdicts).isEmpty();
+        assertThat(check.listMissingPeerIds()).containsExactly(3);
+
+        awaitedPeerIds = Set.of();
+        runTimers();
+        assertThat(verdicts).containsExactly("current");
     }
 
     @Test
@@ -205,6 +248,16 @@ class RollbackCheckTest implements RollbackCheck.Host {
     @Override
     public void schedule(long delayMicros, Runnable task) {
         timers.add(task);
+    }
+
+    @Override
+    public void onEvidence(DiskEvidence newEvidence) {
+        evidence = newEvidence;
+    }
+
+    @Override
+    public void fetchAwaitedPeerIds(Consumer<Set<Integer>> callback) {
+        callback.accept(awaitedPeerIds);
     }
 
     @Override

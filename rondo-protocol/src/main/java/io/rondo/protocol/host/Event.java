@@ -58,6 +58,10 @@ public enum Event {
     RECOVERY_FOUND_OUTCOME,
     /** A majority of an anchor showed none, so the transaction becomes invalid. */
     RECOVERY_FOUND_NO_OUTCOME,
+    /** A rebooted engine has heard all other replicas of a range. */
+    RANGE_SURVEYED,
+    /** It may have lost its replies on a transaction that they have. */
+    TRANSACTION_DOUBTED,
     /** Transactions that a peer returned to a restarted coordinator. */
     NOTICE_RETURNED,
     /** An execution used rows that were read before the commit. */

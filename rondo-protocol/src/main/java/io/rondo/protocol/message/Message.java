@@ -48,7 +48,8 @@ public sealed interface Message permits Message.ForTokens, Message.ForRange, Mes
                     RepairRequest,
                     RestartNotice,
                     FilteredScrub,
-                    Scrub {
+                    Scrub,
+                    Survey {
         int range();
     }
 
@@ -81,6 +82,8 @@ public sealed interface Message permits Message.ForTokens, Message.ForRange, Mes
                     Rows,
                     RowsTooLarge,
                     ScrubReply,
+                    SurveyReply,
+                    SurveyReport,
                     Vote {}
 
     /** Reports state that must survive a crash, and so leaves only after the journal has synced. */

@@ -67,7 +67,10 @@ public final class MessageCodec {
             new Type(Archived.class, Archived::readFrom),
             new Type(ResponseQuery.class, ResponseQuery::readFrom),
             new Type(ResponseReport.class, ResponseReport::readFrom),
-            new Type(FilteredScrub.class, FilteredScrub::readFrom));
+            new Type(FilteredScrub.class, FilteredScrub::readFrom),
+            new Type(Survey.class, Survey::readFrom),
+            new Type(SurveyReply.class, SurveyReply::readFrom),
+            new Type(SurveyReport.class, SurveyReport::readFrom));
 
     private static final ClassValue<Integer> TYPE_INDEXES = new ClassValue<>() {
         @Override

@@ -18,17 +18,22 @@ public record Promise(
         @Nullable Definition definition,
         List<TokenPromise> tokens)
         implements Message.Reply, Message.Durable {
-    /** The replica's state on one token. */
-    public record TokenPromise(long token, boolean hasVotedYes, boolean isDisowned) {
+    /** The replica's state on one token. {@code isDoubtful} says that it may have lost some, and requires the feature level of release 0.7.0. */
+    public record TokenPromise(long token, boolean hasVotedYes, boolean isDisowned, boolean isDoubtful) {
+        private static final int DISOWNED_FLAG = 1;
+        private static final int DOUBTFUL_FLAG = 2;
 
         void writeTo(ByteWriter buffer) {
             buffer.writeLong(token);
             buffer.writeBoolean(hasVotedYes);
-            buffer.writeBoolean(isDisowned);
+            buffer.writeByte((isDisowned ? DISOWNED_FLAG : 0) | (isDoubtful ? DOUBTFUL_FLAG : 0));
         }
 
         static TokenPromise readFrom(ByteReader buffer) {
-            return new TokenPromise(buffer.readLong(), buffer.readBoolean(), buffer.readBoolean());
+            long token = buffer.readLong();
+            boolean hasVotedYes = buffer.readBoolean();
+            int flags = buffer.readByte();
+            return new TokenPromise(token, hasVotedYes, (flags & DISOWNED_FLAG) != 0, (flags & DOUBTFUL_FLAG) != 0);
         }
     }
 

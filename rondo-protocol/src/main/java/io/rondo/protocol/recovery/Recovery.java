@@ -22,6 +22,7 @@ import io.rondo.protocol.txn.Acceptance;
 import io.rondo.protocol.txn.Ballot;
 import io.rondo.protocol.txn.Definition;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +39,9 @@ final class Recovery {
     private final boolean isAbandoned;
     private final Shards[] shards;
     private final Tally promised;
+
+    /** The promises that are not {@linkplain Promise.TokenPromise#isDoubtful doubtful}. */
+    private final Tally trusted;
 
     /** The index of the anchor in the request. It is negative if there is none, or if its range was forced. */
     private final int anchorIndex;
@@ -77,6 +81,7 @@ final class Recovery {
                 ? Arrays.binarySearch(request.tokens(), definition.getAnchorToken())
                 : Definition.NO_ANCHOR;
         this.promised = new Tally(request.tokens(), shards);
+        this.trusted = new Tally(request.tokens(), shards);
         this.votedYes = new Tally(request.tokens(), shards);
         this.disowned = new Tally(request.tokens(), shards);
     }
@@ -117,6 +122,9 @@ final class Recovery {
         }
         for (Promise.TokenPromise token : promise.tokens()) {
             promised.add(token.token(), nodeId);
+            if (!token.isDoubtful()) {
+                trusted.add(token.token(), nodeId);
+            }
             if (token.hasVotedYes()) {
                 votedYes.add(token.token(), nodeId);
             }
@@ -129,19 +137,19 @@ final class Recovery {
             highestAccepted = accepted;
         }
         // Had the transaction been applied and evicted on one token, a majority of every shard would know its outcome.
-        if (followsNoRecord && shards.length > 1 && promised.hasMajorityOnAnyToken()) {
+        if (followsNoRecord && shards.length > 1 && countQuorums() > 0) {
             observer.countEvent(Event.RECOVERY_FOUND_NO_RECORD);
             return new Invalidate(request.id(), request.tokens());
         }
         if (anchorIndex >= 0) {
-            if (shards[anchorIndex].hasMajority(promised.getMask(anchorIndex))) {
+            if (hasQuorum(anchorIndex)) {
                 startRound(AcceptRound.createForAnchor(
                         outbox, ring, requireNonNull(request.definition()), chooseAnchoredValue()));
             }
-        } else if (isAbandoned && promised.hasMajorityOnAnyToken() && !mayHaveCommittedInRecovery()) {
+        } else if (isAbandoned && countQuorums() > 0 && !mayHaveCommittedInRecovery()) {
             observer.countEvent(Event.RECOVERY_FOUND_ABANDONED);
             sendAccept(Acceptance.INVALID);
-        } else if (promised.hasMajorityOnEveryToken() && !mayMissOutcomeOfForcedAnchor()) {
+        } else if (countQuorums() == shards.length && !mayMissOutcomeOfForcedAnchor()) {
             sendAccept(chooseValue());
         }
         return null;
@@ -158,6 +166,14 @@ final class Recovery {
         // A forced range may have decided an invalidation, which any one replica of the other tokens may have learned.
         boolean needsEveryVoter = decision instanceof Commit commit && commit.tokens().length > shards.length;
         return needsEveryVoter && !acceptRound.lacksOnly(ring::isLost) ? null : decision;
+    }
+
+    private boolean hasQuorum(int index) {
+        return shards[index].hasRecoveryQuorum(promised.getMask(index), trusted.getMask(index));
+    }
+
+    private long countQuorums() {
+        return IntStream.range(0, shards.length).filter(this::hasQuorum).count();
     }
 
     /** A commit in an earlier recovery was accepted by a majority of every token, so one token's majority shows it. */
@@ -218,10 +234,10 @@ final class Recovery {
         return definition.id().micros();
     }
 
-    /** The coordinator's bit, if it voted in this shard, has not answered, and is not known to have lost that vote. */
+    /** The coordinator's bit, if it voted in this shard, has given no trusted answer, and is not known to have lost that vote. */
     private int getImplicitYes(Definition definition, int index) {
         boolean isMember = definition.isMember()[definition.indexOf(request.tokens()[index])];
         boolean hasVote = isMember && disowned.getMask(index) == 0;
-        return hasVote ? shards[index].getBit(definition.id().getNodeId()) & ~promised.getMask(index) : 0;
+        return hasVote ? shards[index].getBit(definition.id().getNodeId()) & ~trusted.getMask(index) : 0;
     }
 }

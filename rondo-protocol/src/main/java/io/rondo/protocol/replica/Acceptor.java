@@ -47,6 +47,7 @@ public final class Acceptor {
     private final LongSupplier schemaFence;
     private final ReplicaState state;
     private final RestartHandshake handshake;
+    private final RebootSurvey survey;
     private final DecisionSource decisions;
     private final StallDetector stalls;
     private final MemoryGuard memoryGuard;
@@ -61,6 +62,7 @@ public final class Acceptor {
             LongSupplier schemaFence,
             ReplicaState state,
             RestartHandshake handshake,
+            RebootSurvey survey,
             DecisionSource decisions,
             StallDetector stalls,
             MemoryGuard memoryGuard) {
@@ -73,6 +75,7 @@ public final class Acceptor {
         this.schemaFence = schemaFence;
         this.state = state;
         this.handshake = handshake;
+        this.survey = survey;
         this.decisions = decisions;
         this.stalls = stalls;
         this.memoryGuard = memoryGuard;
@@ -151,7 +154,10 @@ public final class Acceptor {
             TokenState token = entry.getTokenState();
             Notice notice = token.getRange().findNotice(id.getNodeId());
             tokens.add(new Promise.TokenPromise(
-                    token.getToken(), entry.getVoteMicros() == id.micros(), notice != null && notice.disowns(id)));
+                    token.getToken(),
+                    entry.getVoteMicros() == id.micros(),
+                    notice != null && notice.disowns(id),
+                    survey.isDoubtful(id, token.getToken())));
         }
         Definition definition = request.definition() == null ? txn.getDefinition() : null;
         outbox.send(sender, new Promise(id, request.ballot(), txn.getAccepted(), definition, tokens));
@@ -222,6 +228,7 @@ public final class Acceptor {
             if (range != null
                     && state.hasNoRecord(range, id, token)
                     && !state.mayHavePromised(id)
+                    && !survey.isWithheld(range.getIndex())
                     && !ring.predatesLoss(id, token)) {
                 accepted.add(new TokenDependencies(token, Dependencies.NONE));
             }
@@ -260,7 +267,8 @@ public final class Acceptor {
         }
         if (id.getEpoch() < range.getFenceEpoch()
                 || id.micros() < range.getFenceMicros()
-                || state.isSuperseded(range, id)) {
+                || state.isSuperseded(range, id)
+                || survey.isSuperseded(id)) {
             refuseFenced(sender, range, id, token);
             return null;
         }
@@ -333,7 +341,7 @@ public final class Acceptor {
                     ballot,
                     token,
                     new Refusal.Preempted(txn.getPromised().round()));
-        } else if (needsHandshake && !handshake.isReady(range, shards)) {
+        } else if (needsHandshake ? !handshake.isReady(range, shards) : survey.isWithheld(rangeIndex)) {
             sendRefusal(sender, id, ballot, token, new Refusal.NotReady());
         } else {
             return range;

@@ -28,6 +28,7 @@ import io.rondo.protocol.txn.TxnRef;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -57,6 +58,7 @@ public final class RestartHandshake {
     private final Observer observer;
     private final ReplicaState state;
     private final Watermarks watermarks;
+    private final RebootSurvey survey;
     private final @Nullable Handshake[] handshakes;
     /** By range, the shards last found ready. */
     private final @Nullable Shards[] readyShards;
@@ -71,7 +73,9 @@ public final class RestartHandshake {
             Outbox outbox,
             Observer observer,
             ReplicaState state,
-            Watermarks watermarks) {
+            Watermarks watermarks,
+            RebootSurvey survey) {
+        this.survey = survey;
         this.watermarks = watermarks;
         this.self = self;
         this.ring = ring;
@@ -89,22 +93,43 @@ public final class RestartHandshake {
     /** Starts the handshake on every range, or continues it after a topology change. */
     public void start() {
         for (RangeState range : state.getRanges()) {
-            Notice stored = range.findNotice(self.getNodeId());
-            if (stored == null || stored.incarnation() < self.getIncarnation()) {
-                Notice notice = createNotice(range);
-                state.saveNotice(range, notice);
-                handshakes[range.getIndex()] = new Handshake(notice);
-                readyShards[range.getIndex()] = null;
+            if (!survey.isWithheld(range.getIndex())) {
+                createHandshake(range, List.of());
             }
         }
         retry.cancel();
         sendNotices();
     }
 
+    /** Starts the handshake on {@code range}, whose survey has returned {@code doubtfulRefs}. */
+    public void startAfterSurvey(RangeState range, List<TxnRef> doubtfulRefs) {
+        createHandshake(range, doubtfulRefs);
+        retry.cancel();
+        retry.schedule(sendNotice(range));
+    }
+
+    private void createHandshake(RangeState range, List<TxnRef> doubtfulRefs) {
+        Notice stored = range.findNotice(self.getNodeId());
+        if (stored == null || stored.incarnation() < self.getIncarnation()) {
+            // The coordinator may have lost a commit record with its vote, so it disowns no more than it has before.
+            Notice notice = createNotice(
+                    range,
+                    doubtfulRefs.stream()
+                            .map(TxnRef::id)
+                            .filter(id -> id.getIncarnation() < self.getIncarnation()
+                                    && (stored == null || !stored.disowns(id))));
+            state.saveNotice(range, notice);
+            handshakes[range.getIndex()] = new Handshake(notice);
+            readyShards[range.getIndex()] = null;
+        }
+    }
+
     /** Whether a majority holds the notice, in each of {@code shards} that this node belongs to. */
     public boolean isReady(RangeState range, Shards shards) {
         if (shards.equals(readyShards[range.getIndex()])) {
             return true;
+        } else if (survey.isWithheld(range.getIndex())) {
+            return false;
         }
         Handshake handshake = requireNonNull(handshakes[range.getIndex()]);
         boolean isReady = shards.hasMajorityAround(shards.getBit(self.getNodeId()), shards.getMask(handshake.holders));
@@ -127,6 +152,9 @@ public final class RestartHandshake {
     }
 
     public void onNotice(Address sender, RangeState range, Notice notice) {
+        if (survey.isWithheld(range.getIndex())) {
+            return;
+        }
         Notice stored = range.findNotice(notice.nodeId());
         if (stored == null || stored.incarnation() < notice.incarnation()) {
             state.saveNotice(range, notice);
@@ -157,14 +185,16 @@ public final class RestartHandshake {
     }
 
     /** Sequences rise in journal order, so a durable vote shows that this loop's earlier votes are durable too. */
-    private Notice createNotice(RangeState range) {
+    private Notice createNotice(RangeState range, Stream<TxnId> surveyedIds) {
 
         Map<Integer, TxnId> survivors = new TreeMap<>();
-        Stream.concat(
+        Stream.of(
+                        surveyedIds,
                         range.findApplied(AppliedTxn::hasVote).stream().map(AppliedTxn::id),
                         range.getEntries().stream()
                                 .filter(entry -> entry.getVoteMicros() != TokenEntry.NO_VOTE)
                                 .map(entry -> entry.getTxn().getId()))
+                .flatMap(Function.identity())
                 .filter(id -> Address.ofCoordinator(id).equals(self.getAddress()))
                 .forEach(id -> survivors.merge(
                         id.getIncarnation(),
@@ -184,17 +214,23 @@ public final class RestartHandshake {
     private void sendNotices() {
         long timeoutMicros = 0;
         for (RangeState range : state.getRanges()) {
-            Shards shards = getNoticeShards(range);
-            if (!isReady(range, shards)) {
-                Handshake handshake = requireNonNull(handshakes[range.getIndex()]);
-                int epoch = ring.getPlacementEpoch(range.getIndex());
-                int missing = failureDetector.getLiveMask(shards) & ~shards.getMask(handshake.holders);
-                outbox.sendToVoters(shards, missing, new RestartNotice(range.getIndex(), epoch, handshake.notice));
-                timeoutMicros = Math.max(timeoutMicros, roundTrips.getTimeoutMicros(shards));
-            }
+            timeoutMicros = Math.max(timeoutMicros, sendNotice(range));
         }
         if (timeoutMicros > 0) {
             retry.schedule(timeoutMicros);
         }
+    }
+
+    /** Returns the timeout of the notice, or 0 if none is due. */
+    private long sendNotice(RangeState range) {
+        Shards shards = getNoticeShards(range);
+        if (survey.isWithheld(range.getIndex()) || isReady(range, shards)) {
+            return 0;
+        }
+        Handshake handshake = requireNonNull(handshakes[range.getIndex()]);
+        int epoch = ring.getPlacementEpoch(range.getIndex());
+        int missing = failureDetector.getLiveMask(shards) & ~shards.getMask(handshake.holders);
+        outbox.sendToVoters(shards, missing, new RestartNotice(range.getIndex(), epoch, handshake.notice));
+        return roundTrips.getTimeoutMicros(shards);
     }
 }

@@ -42,6 +42,12 @@ public record Shards(NodeSet voters, int firstMask, int secondMask) {
         return isMajority(firstMask, mask) && isMajority(secondMask, mask);
     }
 
+    /** Whether each shard has a majority in {@code trustedMask}, or all its voters in {@code mask}. */
+    public boolean hasRecoveryQuorum(int mask, int trustedMask) {
+        return (isMajority(firstMask, trustedMask) || (firstMask & ~mask) == 0)
+                && (isMajority(secondMask, trustedMask) || (secondMask & ~mask) == 0);
+    }
+
     /** Whether {@code mask} has a majority of each shard that contains {@code bit}. */
     public boolean hasMajorityAround(int bit, int mask) {
         return ((firstMask & bit) == 0 || isMajority(firstMask, mask))

@@ -2,9 +2,12 @@ package io.rondo.protocol.runtime;
 
 import io.rondo.protocol.Settings;
 import io.rondo.protocol.message.HealthReport;
+import io.rondo.protocol.message.SurveyReport;
 import io.rondo.protocol.ring.NodeSet;
 import io.rondo.protocol.ring.Shards;
 import io.rondo.protocol.txn.TxnId;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.List;
 
 /** Suspects the peers that owe a response for longer than their timeout. No safety rule depends on it. */
@@ -13,10 +16,14 @@ public final class FailureDetector {
     private static final int SILENCE_IN_QUEUE_DELAYS = 4;
     private static final int REPORTED_SILENCE_IN_TIMEOUTS = 4;
 
+    /** A rebooted node counts as silent in the replica sets that it shares with a silent one of {@code missingPeerIds}. */
+    private record Absence(List<Integer> missingPeerIds, Scheduler.Timer timer) {}
+
     private final Identity self;
     private final Scheduler scheduler;
     private final Peers peers;
     private final long maxTimeoutMicros;
+    private final Int2ObjectMap<Absence> absencesByNodeId = new Int2ObjectOpenHashMap<>();
 
     public FailureDetector(Identity self, Settings settings, Scheduler scheduler, Peers peers) {
         this.self = self;
@@ -28,6 +35,27 @@ public final class FailureDetector {
     /** Starts to find out whether {@code nodeId} is alive. A node that has been sent nothing is never suspected. */
     public void probeNode(int nodeId) {
         peers.pingIfDue(nodeId);
+    }
+
+    public void setOwnMissingPeers(List<Integer> missingPeerIds) {
+        if (missingPeerIds.isEmpty()) {
+            absencesByNodeId.remove(self.getNodeId());
+        } else {
+            absencesByNodeId.put(self.getNodeId(), new Absence(missingPeerIds, Scheduler.Timer.NONE));
+        }
+    }
+
+    /** Pings the sender for its next report, and forgets this one if none follows. */
+    public void onSurveyReport(int nodeId, SurveyReport report) {
+        Scheduler.Timer timer = scheduler.schedule(maxTimeoutMicros, () -> {
+            probeNode(nodeId);
+            Scheduler.Timer expiry = scheduler.schedule(maxTimeoutMicros, () -> absencesByNodeId.remove(nodeId));
+            absencesByNodeId.put(nodeId, new Absence(report.missingPeerIds(), expiry));
+        });
+        Absence previous = absencesByNodeId.put(nodeId, new Absence(report.missingPeerIds(), timer));
+        if (previous != null) {
+            previous.timer().cancel();
+        }
     }
 
     /** Whether {@code nodeId} has been silent for longer than its timeout. */
@@ -126,7 +154,20 @@ public final class FailureDetector {
         for (int index = 0; index < shards.voters().size(); index++) {
             mask |= isSilent(shards.voters().get(index), minSilenceMicros) ? 0 : 1 << index;
         }
-        return mask;
+        return absencesByNodeId.isEmpty() ? mask : mask & ~getAbsentMask(shards, ~mask);
+    }
+
+    private int getAbsentMask(Shards shards, int silentMask) {
+        int absentMask = 0;
+        for (int index = 0; index < shards.voters().size(); index++) {
+            Absence absence = absencesByNodeId.get(shards.voters().get(index));
+            if (absence != null
+                    && absence.missingPeerIds().stream()
+                            .anyMatch(nodeId -> (shards.getBit(nodeId) & silentMask) != 0)) {
+                absentMask |= 1 << index;
+            }
+        }
+        return absentMask;
     }
 
     private boolean reportsSilence(int nodeId, int silentNodeId) {

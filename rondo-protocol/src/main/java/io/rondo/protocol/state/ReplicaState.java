@@ -375,6 +375,11 @@ public final class ReplicaState {
         return txn != null ? txn : findTxn(id);
     }
 
+    /** Makes later votes on the tokens of {@code txn} exceed {@code micros}. */
+    public void witnessTimestamp(TxnState txn, long micros) {
+        indexes.witnessTimestamp(txn, micros);
+    }
+
     /** The current timestamp of {@code range}: see {@link RangeClock}. */
     public long getCurrentMicros(RangeState range) {
         return rangeClock.getCurrentMicros(range);

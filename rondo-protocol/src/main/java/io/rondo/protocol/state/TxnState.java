@@ -115,6 +115,11 @@ public final class TxnState {
         return definition;
     }
 
+    /** The highest timestamp that this engine has seen for the transaction. */
+    public long getWitnessedMicros() {
+        return witnessedMicros;
+    }
+
     public Ballot getPromised() {
         return promised;
     }

@@ -10,6 +10,7 @@ import io.rondo.protocol.Engine;
 import io.rondo.protocol.Settings;
 import io.rondo.protocol.api.CommandDecoder;
 import io.rondo.protocol.api.ExpiryRules;
+import io.rondo.protocol.api.DiskEvidence;
 import io.rondo.protocol.host.Host;
 import io.rondo.protocol.host.LargeInputLocks;
 import io.rondo.protocol.host.LargeRowTokens;
@@ -37,6 +38,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The engines of a node, each on an event loop, and the delivery of messages to them. Thread-safe. */
 public final class EngineGroup implements EngineTransport.Receiver, EngineDirectory {
@@ -112,8 +114,8 @@ public final class EngineGroup implements EngineTransport.Receiver, EngineDirect
         return largeRowTokens.containsAny(tokens);
     }
 
-    /** Replays all journals in parallel. */
-    public CompletableFuture<?> start() {
+    /** Replays all journals in parallel. See {@link Engine#start} for {@code evidence}. */
+    public CompletableFuture<?> start(@Nullable DiskEvidence evidence) {
         List<EventLoop> distinctLoops = loops.stream().distinct().toList();
         // No engine may send to another before that one's loop is inside this task.
         Phaser barrier = new Phaser(distinctLoops.size());
@@ -122,7 +124,7 @@ public final class EngineGroup implements EngineTransport.Receiver, EngineDirect
                     barrier.arriveAndAwaitAdvance();
                     IntStream.range(0, loops.size())
                             .filter(index -> loops.get(index) == loop)
-                            .forEach(index -> startEngine(engines.get(index), loop));
+                            .forEach(index -> startEngine(engines.get(index), loop, evidence));
                     return loop;
                 }))
                 .toArray(CompletableFuture<?>[]::new));
@@ -134,8 +136,8 @@ public final class EngineGroup implements EngineTransport.Receiver, EngineDirect
         scrubTasks.forEach(task -> task.setInterval(scrubIntervalMicros));
     }
 
-    private void startEngine(Engine engine, EventLoop loop) {
-        engine.start();
+    private void startEngine(Engine engine, EventLoop loop, @Nullable DiskEvidence evidence) {
+        engine.start(evidence);
         loop.addPoller(engine::poll);
         ScrubPacer pacer = new ScrubPacer(loop::getStallNanos, System.nanoTime());
         scrubTasks.add(new PeriodicTask(loop, () -> {

@@ -53,7 +53,7 @@ public final class EngineBenchmark implements Clock, IntFunction<double[]> {
         for (int nodeId = 1; nodeId <= 3; nodeId++) {
             nodes.add(new BenchmarkNode(nodeId, nodes, this, topology));
         }
-        nodes.forEach(node -> node.getEngine().start());
+        nodes.forEach(node -> node.getEngine().start(null));
         runIdleIterations();
     }
 

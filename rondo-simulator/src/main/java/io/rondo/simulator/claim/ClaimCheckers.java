@@ -33,8 +33,12 @@ public final class ClaimCheckers {
     public void addTopology(Topology topology) {
         quorums.addTopology(topology);
         if (!topology.losses().isEmpty()) {
-            checkers = List.of();
+            stopChecks();
         }
+    }
+
+    public void stopChecks() {
+        checkers = List.of();
     }
 
     public void reportStep(Consumer<ClaimChecker> step) {

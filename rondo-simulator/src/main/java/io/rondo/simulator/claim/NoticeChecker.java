@@ -5,6 +5,7 @@ import io.rondo.protocol.message.BarrierReply;
 import io.rondo.protocol.message.Message;
 import io.rondo.protocol.message.NoticeStored;
 import io.rondo.protocol.message.RestartNotice;
+import io.rondo.protocol.message.SurveyReply;
 import io.rondo.protocol.message.Vote;
 import io.rondo.protocol.ring.Ranges;
 import io.rondo.protocol.txn.Dependencies;
@@ -18,7 +19,7 @@ import java.util.Set;
 import java.util.function.IntPredicate;
 
 /**
- * A restart notice disowns exactly the votes that the crash lost, apart from settled transactions. A majority holds it
+ * A restart notice disowns exactly the votes that the crash lost, apart from settled transactions and those of a survey. A majority holds it
  * before its engine votes, accepts or answers a barrier.
  */
 final class NoticeChecker implements ClaimChecker {
@@ -30,6 +31,7 @@ final class NoticeChecker implements ClaimChecker {
     private final ProtocolChecker decisions;
     private final Trace trace;
     private final Set<Holder> holders = new HashSet<>();
+    private final Set<Replica> surveyingReplicas = new HashSet<>();
     private final Set<RestartNotice> checkedNotices = new HashSet<>();
 
     NoticeChecker(Ranges ranges, Quorums quorums, MemberVotes memberVotes, ProtocolChecker decisions, Trace trace) {
@@ -44,6 +46,8 @@ final class NoticeChecker implements ClaimChecker {
     public void onReceive(Replica receiver, int senderNodeId, Message message) {
         if (message instanceof NoticeStored reply && reply.incarnation() == receiver.getIncarnation()) {
             holders.add(new Holder(receiver, reply.range(), senderNodeId));
+        } else if (message instanceof SurveyReply) {
+            surveyingReplicas.add(receiver);
         }
     }
 
@@ -76,7 +80,9 @@ final class NoticeChecker implements ClaimChecker {
     private void checkNotice(Replica sender, RestartNotice request) {
         for (MemberVotes.MemberVote vote : memberVotes.getVotes()) {
             TxnId id = vote.definition().id();
-            if (!request.notice().supersedes(id) || request.notice().disowns(id) != memberVotes.isDurable(vote)) {
+            if (!request.notice().supersedes(id)
+                    || (surveyingReplicas.contains(sender) && !request.notice().disowns(id))
+                    || request.notice().disowns(id) != memberVotes.isDurable(vote)) {
                 continue;
             }
             for (int index = 0; index < vote.definition().tokens().length; index++) {

@@ -11,6 +11,7 @@ import io.rondo.protocol.message.ProbeReply;
 import io.rondo.protocol.message.Progress;
 import io.rondo.protocol.message.Refusal;
 import io.rondo.protocol.message.Rows;
+import io.rondo.protocol.message.SurveyReply;
 import io.rondo.protocol.message.Vote;
 import io.rondo.protocol.ring.Ranges;
 import io.rondo.protocol.txn.Bound;
@@ -53,6 +54,7 @@ final class WatermarkChecker implements ClaimChecker {
             }
             case BarrierReply reply -> isValidWatermark(reply.range(), reply.watermark());
             case BarrierResult result -> isValidWatermark(result.range(), result.watermark());
+            case SurveyReply reply -> isValidWatermark(reply.range(), reply.watermark());
             case NoticeStored reply -> isValidWatermark(reply.range(), reply.watermark());
             case Refusal refusal
             when refusal.reason() instanceof Refusal.NoRecord ->

@@ -8,6 +8,7 @@ import io.rondo.protocol.message.Message;
 import io.rondo.protocol.message.NoticeStored;
 import io.rondo.protocol.message.Probe;
 import io.rondo.protocol.message.ProbeReply;
+import io.rondo.protocol.message.SurveyReply;
 import io.rondo.protocol.message.Vote;
 import io.rondo.protocol.ring.Ranges;
 import io.rondo.protocol.txn.Acceptance;
@@ -74,6 +75,14 @@ final class WitnessChecker implements ClaimChecker {
                         reply.witnessed(),
                         id -> (id.micros() < reply.micros() || id.getEpoch() < reply.epoch())
                                 && !(reply.scope().digest() != null && decisions.isReplicated(id)));
+            case SurveyReply reply ->
+                checkList(
+                        sender,
+                        reply,
+                        reply.range(),
+                        reply.watermark(),
+                        reply.entries().stream().map(SurveyReply.Entry::ref).toList(),
+                        _ -> true);
             case NoticeStored reply ->
                 checkList(
                         sender,

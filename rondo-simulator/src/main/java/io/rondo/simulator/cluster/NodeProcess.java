@@ -3,6 +3,7 @@ package io.rondo.simulator.cluster;
 import static java.util.Objects.requireNonNull;
 
 import io.rondo.protocol.Engine;
+import io.rondo.protocol.api.DiskEvidence;
 import io.rondo.protocol.host.Clock;
 import io.rondo.protocol.host.StreamingBudget;
 import io.rondo.protocol.ring.Ranges;
@@ -109,12 +110,19 @@ public final class NodeProcess {
     }
 
     /** Starts an engine on each event loop. */
-    public void startEngines(NodeContext context, Topology topology) {
+    public void startEngines(NodeContext context, Topology topology, @Nullable DiskEvidence evidence) {
         this.context = context;
         environment.trace().log(machine, "runs node, incarnation:", context.nodeId(), context.incarnation());
         cluster.registerNode(context.nodeId(), machine);
         NodeStorage storage = openStorage(context);
         storage.recordRun();
+        if (machine.findRestoredCopy() != null) {
+            // An old disk contradicts the earlier replies of its node.
+            cluster.getClaims().stopChecks();
+        }
+        if (evidence == null) {
+            storage.createMarker();
+        }
         StreamingBudget streamingBudget =
                 StreamingBudget.create(environment.parameters().settings().snapshotBytesPerSecond());
         cluster.getClaims().addTopology(topology);
@@ -123,8 +131,14 @@ public final class NodeProcess {
             loops.add(loop);
             cluster.getClaims().reportStep(claim -> claim.onStart(loop));
         }
-        loops.forEach(loop -> loop.execute(Engine::start));
+        loops.forEach(loop -> loop.execute(engine -> engine.start(evidence)));
         cluster.reportStep(machine, Step.ENGINE_START);
+    }
+
+    /** Ends the wait of engines that were started with evidence. */
+    public void trustDisk() {
+        openStorage(requireNonNull(context)).createMarker();
+        loops.forEach(loop -> loop.execute(Engine::trustDisk));
     }
 
     /** Delays every topology, and the status queries behind it, until {@link #releaseTopologies}. */

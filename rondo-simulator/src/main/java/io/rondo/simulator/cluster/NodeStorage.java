@@ -31,6 +31,7 @@ public final class NodeStorage implements JournalHost, FlushTracker {
     private final Progress run;
     private final List<Progress> runs;
     private final Observations observations;
+    private boolean hasMarker;
     private boolean isCommitting;
     private boolean isMaintenanceScheduled;
 
@@ -77,6 +78,10 @@ public final class NodeStorage implements JournalHost, FlushTracker {
 
     void recordRun() {
         machine.getDataDirectory().runs().add(run);
+    }
+
+    void createMarker() {
+        hasMarker = true;
         updateMarker();
     }
 
@@ -147,7 +152,9 @@ public final class NodeStorage implements JournalHost, FlushTracker {
     }
 
     private void updateMarker() {
-        machine.setMarker(getProgress());
+        if (hasMarker) {
+            machine.setMarker(getProgress());
+        }
     }
 
     private void writeFrame() {

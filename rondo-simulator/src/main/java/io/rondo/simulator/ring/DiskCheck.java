@@ -6,6 +6,7 @@ import io.rondo.membership.rollback.Observations;
 import io.rondo.membership.rollback.RollbackCheck;
 import io.rondo.membership.state.ClusterState;
 import io.rondo.membership.state.Node;
+import io.rondo.protocol.api.DiskEvidence;
 import io.rondo.simulator.cluster.Cluster;
 import io.rondo.simulator.cluster.DiskCopy;
 import io.rondo.simulator.cluster.Machine;
@@ -15,7 +16,9 @@ import io.rondo.simulator.cluster.Packet;
 import io.rondo.simulator.core.Invariant;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +40,7 @@ final class DiskCheck implements RollbackCheck.Host {
     private final NodeContext context;
     private final boolean hasMarker;
     private final RollbackCheck check;
+    private boolean isFinished;
 
     DiskCheck(MembershipRing ring, MembershipNode node, NodeContext context) {
         this.ring = ring;
@@ -100,12 +104,43 @@ final class DiskCheck implements RollbackCheck.Host {
         process.schedule(delayMicros, task);
     }
 
+    /** An old disk stays idle, since the claim checkers would object to its lost replies. Scenarios cover its survey. */
+    @Override
+    public void onEvidence(DiskEvidence evidence) {
+        if (process.isServing()) {
+            process.runAfterTopologies(
+                    () -> process.getLoops().forEach(loop -> loop.execute(engine -> engine.setDiskEvidence(evidence))));
+        } else if (machine.findRestoredCopy() == null) {
+            process.startEngines(context, getState().topology(), evidence);
+        }
+    }
+
+    @Override
+    public void fetchAwaitedPeerIds(Consumer<Set<Integer>> callback) {
+        Set<Integer> peerIds = new TreeSet<>();
+        AtomicInteger remainingCount = new AtomicInteger(process.getLoops().size());
+        if (process.getLoops().isEmpty()) {
+            schedule(0, () -> callback.accept(peerIds));
+        }
+        process.runAfterTopologies(() -> process.getLoops()
+                .forEach(loop -> loop.execute(engine -> {
+                    peerIds.addAll(engine.listAwaitedPeerIds());
+                    if (remainingCount.decrementAndGet() == 0) {
+                        schedule(0, () -> callback.accept(peerIds));
+                    }
+                })));
+    }
+
     @Override
     public void onDiskCurrent(String proof) {
         cluster.getEnvironment().trace().log(machine, "has a current disk:", proof);
         DiskCopy copy = machine.findRestoredCopy();
-        if (copy == null) {
-            process.startEngines(context, getState().topology());
+        isFinished = true;
+        if (process.isServing()) {
+            process.trustDisk();
+            return;
+        } else if (copy == null) {
+            process.startEngines(context, getState().topology(), null);
             return;
         }
         Invariant.ROLLBACK.require(
@@ -154,7 +189,7 @@ final class DiskCheck implements RollbackCheck.Host {
                     && peerIds.stream().anyMatch(peerId -> findCheck(getState().getNode(peerId)) == null)) {
                 cluster.countEvent(RingEvent.DISK_CONFIRMED, 1);
                 check.confirmDisk();
-            } else if (!process.isServing()) {
+            } else if (!isFinished) {
                 scheduleOperator();
             }
         });

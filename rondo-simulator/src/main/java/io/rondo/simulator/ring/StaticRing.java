@@ -2,6 +2,7 @@ package io.rondo.simulator.ring;
 
 import static java.util.Objects.requireNonNull;
 
+import io.rondo.protocol.api.DiskEvidence;
 import io.rondo.protocol.host.Clock;
 import io.rondo.protocol.message.Message;
 import io.rondo.protocol.ring.ArchiveConfig;
@@ -32,6 +33,7 @@ import org.jspecify.annotations.Nullable;
 public final class StaticRing implements ControlPlane {
     private final Map<Integer, Topology> topologiesByNodeId = new HashMap<>();
     private final Map<Integer, Integer> incarnationsByNodeId = new HashMap<>();
+    private final Map<Integer, DiskEvidence> evidenceByNodeId = new HashMap<>();
     private final Topology initialTopology;
     private Topology topology;
     private boolean mayHaveLegacyTimestamps;
@@ -64,7 +66,7 @@ public final class StaticRing implements ControlPlane {
                 CqlWorkload::decodeCommand,
                 (peerNodeId, _) -> fetchTopology(process, peerNodeId),
                 _ -> {});
-        process.startEngines(context, getKnownTopology(nodeId));
+        process.startEngines(context, getKnownTopology(nodeId), evidenceByNodeId.remove(nodeId));
     }
 
     @Override
@@ -87,6 +89,11 @@ public final class StaticRing implements ControlPlane {
     @Override
     public boolean isPeriodic(Message message) {
         return false;
+    }
+
+    /** Makes the next start of {@code nodeId} one without a marker. */
+    public void setDiskEvidence(int nodeId, DiskEvidence evidence) {
+        evidenceByNodeId.put(nodeId, evidence);
     }
 
     /** Lets the engines that start from now on rebase their ranges, which needs right clocks. */

@@ -366,7 +366,7 @@ class ClaimCheckersTest {
     }
 
     private static Promise createEmptyPromise() {
-        return new Promise(FIRST, RECOVERY, null, null, List.of(new Promise.TokenPromise(TOKEN, false, false)));
+        return new Promise(FIRST, RECOVERY, null, null, List.of(new Promise.TokenPromise(TOKEN, false, false, false)));
     }
 
     private static BarrierReply createEmptyBarrierReply() {

@@ -8,6 +8,7 @@ import io.rondo.protocol.Engine;
 import io.rondo.protocol.Limits;
 import io.rondo.protocol.Settings;
 import io.rondo.protocol.api.BoundedQuery;
+import io.rondo.protocol.api.DiskEvidence;
 import io.rondo.protocol.api.ReadResult;
 import io.rondo.protocol.host.Event;
 import io.rondo.protocol.message.PreAccept;
@@ -37,8 +38,10 @@ import io.rondo.simulator.workload.Statement;
 import io.rondo.simulator.workload.TestRows;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -222,6 +225,22 @@ final class Scenario {
         getMachine(nodeId).setExtraSyncMicros(0);
         getMachine(nodeId).start();
         runFor(MILLISECOND);
+    }
+
+    /** Restarts {@code nodeId} without a marker. All other nodes but {@code missingPeerIds} have answered its rollback check. */
+    void reboot(int nodeId, Integer... missingPeerIds) {
+        ring.setDiskEvidence(nodeId, createDiskEvidence(missingPeerIds));
+        restart(nodeId);
+    }
+
+    DiskEvidence createDiskEvidence(Integer... missingPeerIds) {
+        Set<Integer> missingIds = Set.of(missingPeerIds);
+        return new DiskEvidence(
+                cluster.getMachines().stream()
+                        .map(Machine::getNumber)
+                        .filter(nodeId -> !missingIds.contains(nodeId))
+                        .collect(Collectors.toSet()),
+                missingIds);
     }
 
     void openRebaseWindow() {
