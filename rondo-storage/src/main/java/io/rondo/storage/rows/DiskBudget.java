@@ -19,9 +19,29 @@ record DiskBudget(long capacityBytes, long freeBytes, long tableBytes, long buff
     /** A usual compaction of level 0 has fewer flushes as its input. */
     private static final int COMPACTION_FLUSHES = 32;
 
+    private static final int LARGE_DISK_IN_RESERVES = 64;
+
     /** The free space that neither flushes nor compactions may take, because a failed write of the journal stops the node. */
     long getFloorBytes() {
         return Math.min(MAX_FLOOR_BYTES, capacityBytes / 16);
+    }
+
+    /**
+     * The size of the {@link ReserveFile}, whose release lifts a full disk above critical pressure. A store smaller than that holds none on a
+     * large disk, which hundreds of local nodes may share.
+     */
+    long getReserveBytes() {
+        long reserveBytes = getFloorBytes() + getJournalMarginBytes();
+        return tableBytes < reserveBytes && capacityBytes > LARGE_DISK_IN_RESERVES * reserveBytes ? 0 : reserveBytes;
+    }
+
+    /** Whether a flush of the buffers would leave less than the floor. */
+    boolean isBelowFloor() {
+        return freeBytes - bufferedBytes < getFloorBytes();
+    }
+
+    DiskBudget addFreeBytes(long byteCount) {
+        return new DiskBudget(capacityBytes, freeBytes + byteCount, tableBytes, bufferedBytes, flushBytes);
     }
 
     boolean hasAmpleSpace() {
@@ -45,7 +65,7 @@ record DiskBudget(long capacityBytes, long freeBytes, long tableBytes, long buff
 
     /** The parameters are those of {@link #getHeadroomBytes}. */
     DiskPressure getPressure(long temporaryBytes, long compactionBytes) {
-        if (freeBytes + temporaryBytes - bufferedBytes < getFloorBytes()) {
+        if (addFreeBytes(temporaryBytes).isBelowFloor()) {
             return DiskPressure.CRITICAL;
         } else if (getHeadroomBytes(temporaryBytes, compactionBytes) < 0) {
             return DiskPressure.HIGH;

@@ -31,6 +31,7 @@ public final class DiskSpaceMonitor {
     private volatile long maxFlushBytes = Long.MAX_VALUE;
 
     // Guarded by this.
+    private final ReserveFile reserve;
     private DiskPressure previousSample = DiskPressure.CRITICAL;
     private DiskPressure loggedPressure = DiskPressure.NONE;
     private long logNanos = System.nanoTime() - LOG_INTERVAL_NANOS;
@@ -39,7 +40,8 @@ public final class DiskSpaceMonitor {
     private long compactionEndNanos = System.nanoTime() - MODERATE_PAUSE_FACTOR * MIN_PAUSE_NANOS;
     private long pauseNanos = MIN_PAUSE_NANOS;
 
-    DiskSpaceMonitor(RowStoreOptions options, RowDatabase database) throws IOException {
+    DiskSpaceMonitor(RowStoreOptions options, RowDatabase database, ReserveFile reserve) throws IOException {
+        this.reserve = reserve;
         this.database = database;
         compaction = database.getFullCompaction();
         fileStore = Files.getFileStore(options.directory());
@@ -62,20 +64,38 @@ public final class DiskSpaceMonitor {
 
     synchronized void measureSpace(long bufferedBytes) throws IOException {
         long tableBytes = database.getTableBytes();
-        DiskBudget budget = new DiskBudget(
-                fileStore.getTotalSpace(), fileStore.getUsableSpace(), tableBytes, bufferedBytes, flushBytes);
+        adjustReserve(measureBudget(tableBytes, bufferedBytes));
+        // The reserve is part of the margins, and is released before anything needs its space.
+        DiskBudget budget = measureBudget(tableBytes, bufferedBytes).addFreeBytes(reserve.getSizeBytes());
         long temporaryBytes = budget.hasAmpleSpace() ? 0 : compaction.measureTemporaryBytes();
         long compactionBytes = budget.hasAmpleSpace() ? 0 : compaction.estimateInputBytes();
         addSample(budget.getPressure(temporaryBytes, compactionBytes), budget);
         long headroomBytes = budget.getHeadroomBytes(temporaryBytes, compactionBytes);
         needsCompaction = headroomBytes < budget.getWarningBytes();
         isMarginExhausted = headroomBytes < -budget.getJournalMarginBytes();
-        maxFlushBytes = budget.freeBytes() - budget.getFloorBytes() / 2;
+        maxFlushBytes = budget.freeBytes() - reserve.getSizeBytes() - budget.getFloorBytes() / 2;
         database.getPacer().setDiskSpace(pressure, budget.freeBytes());
         if (budget.freeBytes() < budget.getFloorBytes()) {
             compaction.suspendCompactions();
         } else {
             compaction.resumeCompactions(!needsCompaction);
+        }
+    }
+
+    private DiskBudget measureBudget(long tableBytes, long bufferedBytes) throws IOException {
+        return new DiskBudget(
+                fileStore.getTotalSpace(), fileStore.getUsableSpace(), tableBytes, bufferedBytes, flushBytes);
+    }
+
+    private void adjustReserve(DiskBudget budget) throws IOException {
+        if (budget.isBelowFloor() && reserve.getSizeBytes() > 0) {
+            LOGGER.warn(
+                    "Releasing the disk reserve of {} bytes: {} bytes are free",
+                    reserve.getSizeBytes(),
+                    budget.freeBytes());
+            reserve.releaseSpace();
+        } else if (budget.addFreeBytes(reserve.getSizeBytes()).hasAmpleSpace()) {
+            reserve.growToward(budget.getReserveBytes());
         }
     }
 

@@ -30,8 +30,9 @@ public final class SharedRowStore implements FlushTracker, AutoCloseable {
         this.host = host;
         cacheStepBytes = options.rowCacheBytes() / 64 + 1;
         largeDataBytes = LARGE_DATA_RATIO * options.rowCacheBytes() * options.loopCount();
+        ReserveFile reserve = new ReserveFile(options.directory());
         database = new RowDatabase(options, host, isNew);
-        diskSpace = new DiskSpaceMonitor(options, database);
+        diskSpace = new DiskSpaceMonitor(options, database, reserve);
         garbageCompaction = new GarbageCompaction(database);
         writer = new RowWriter(database, diskSpace, host, loops);
         for (int loopIndex = 0; loopIndex < options.loopCount(); loopIndex++) {

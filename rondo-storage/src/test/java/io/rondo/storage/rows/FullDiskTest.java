@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
@@ -85,6 +86,7 @@ class FullDiskTest {
             assertThat(measurePressure(fixture)).isEqualTo(DiskPressure.HIGH);
 
             assertDeletionsEndPressure(fixture, rowCount);
+            assertDeletionsProceedAfterOtherFilesFillTheDisk(fixture, directory);
             assertFlushWaitsForSpace(fixture, directory);
         }
     }
@@ -112,6 +114,26 @@ class FullDiskTest {
         assertThat(measurePressure(fixture)).isLessThan(DiskPressure.HIGH);
         assertThat(fixture.readPage(Span.ofKey(RowStoreFixture.createKey(1, 0))).rows())
                 .hasSize(1);
+    }
+
+    private static void assertDeletionsProceedAfterOtherFilesFillTheDisk(RowStoreFixture fixture, Path directory)
+            throws IOException {
+        IntStream.range(500, 505).forEach(token -> writeRow(fixture, token));
+        fixture.flushWrites();
+        assertThat(measurePressure(fixture)).isEqualTo(DiskPressure.NONE);
+        Path foreignFile = Files.write(
+                directory.resolve("foreign"),
+                new byte[(int) Files.getFileStore(directory).getUsableSpace()]);
+        assertThat(measurePressure(fixture)).isEqualTo(DiskPressure.HIGH);
+
+        IntStream.range(500, 505)
+                .forEach(token ->
+                        fixture.getLoop().write(505, List.of(new Write.Delete(RowStoreFixture.createKey(token, 0)))));
+        fixture.store.reclaimSpace();
+        fixture.runWriterUntilIdle();
+
+        assertThat(fixture.store.getUnflushedPosition(0)).isEqualTo(Long.MAX_VALUE);
+        Files.delete(foreignFile);
     }
 
     private static void assertFlushWaitsForSpace(RowStoreFixture fixture, Path directory) throws IOException {
