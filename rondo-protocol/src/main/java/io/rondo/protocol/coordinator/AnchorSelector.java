@@ -10,20 +10,25 @@ import java.util.List;
 
 /**
  * Selects the anchor of a transaction from the recent multi-token commands of this engine. An anchor costs a round trip and protects one
- * token. So a transaction gets one only if a command combines a token with a far less used one, as a purchase in a drop does. See
+ * token. So a transaction gets one only if a command combines a token with a far less used one, as a purchase in a drop does, and if many commands have that token. See
  * journal/anchors.md.
  */
 final class AnchorSelector {
     /** The number of tokens at which a counting interval ends early. */
     private static final int MAX_TOKEN_COUNT = 4096;
 
+    /** An anchor is in at least one of so many commands. Token-aware routing alone makes a loop's own tokens far more used than others. */
+    private static final int MAX_COMMANDS_PER_USE = 16;
+
     private final Settings settings;
     private final Ring ring;
     private final Scheduler scheduler;
 
-    // The number of commands on each token, in the current counting interval and in the one before.
+    // The number of commands on each token and in all, in the current counting interval and in the one before.
     private Long2IntOpenHashMap useCounts = new Long2IntOpenHashMap();
     private Long2IntOpenHashMap previousUseCounts = new Long2IntOpenHashMap();
+    private int commandCount;
+    private int previousCommandCount;
     private long intervalEndMicros;
 
     AnchorSelector(Settings settings, Ring ring, Scheduler scheduler) {
@@ -38,13 +43,14 @@ final class AnchorSelector {
             return Definition.NO_ANCHOR;
         }
         startIntervalIfDue();
+        commandCount += batch.size();
         for (Request request : batch) {
             for (long token : request.command.getTokens()) {
                 useCounts.addTo(token, 1);
             }
         }
         int anchorIndex = Definition.NO_ANCHOR;
-        int anchorUseCount = 0;
+        int anchorUseCount = (commandCount + previousCommandCount) / MAX_COMMANDS_PER_USE;
         for (Request request : batch) {
             long[] commandTokens = request.command.getTokens();
             int minUseCount = Integer.MAX_VALUE;
@@ -77,7 +83,10 @@ final class AnchorSelector {
             return;
         }
         long intervalMicros = settings.requestTimeoutMicros() / 2;
-        previousUseCounts = nowMicros < intervalEndMicros + intervalMicros ? useCounts : new Long2IntOpenHashMap();
+        boolean isRecent = nowMicros < intervalEndMicros + intervalMicros;
+        previousUseCounts = isRecent ? useCounts : new Long2IntOpenHashMap();
+        previousCommandCount = isRecent ? commandCount : 0;
+        commandCount = 0;
         useCounts = new Long2IntOpenHashMap();
         intervalEndMicros = nowMicros + intervalMicros;
     }

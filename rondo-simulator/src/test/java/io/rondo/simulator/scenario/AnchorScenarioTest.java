@@ -6,6 +6,7 @@ import static io.rondo.simulator.scenario.Scenario.TOKEN_A;
 import static io.rondo.simulator.scenario.Scenario.TOKEN_B;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rondo.protocol.host.Event;
 import io.rondo.protocol.message.Accept;
 import io.rondo.protocol.ring.NodeSet;
 import java.util.SplittableRandom;
@@ -51,6 +52,16 @@ class AnchorScenarioTest {
 
         assertThat(accepts.hasPackets()).isFalse();
         scenario.finish();
+    }
+
+    /** A token-aware driver sends node 1 the trades of 40 players, with partners from a far larger set. */
+    @Test
+    void tradesOfTheCoordinatorsOwnPlayersHaveNoAnchor() {
+        for (int index = 0; index < 800; index++) {
+            scenario.awaitSuccess(scenario.append(1, TOKEN_A + index % 40, TOKEN_B + index));
+        }
+
+        assertThat(scenario.getEventCount(Event.OUTCOME_PROPOSED)).isZero();
     }
 
     private void submitPurchases(int... nodeIds) {
