@@ -35,6 +35,8 @@ versions are measured against it.
 - [Checking client histories](history-checking.md)
 - [CPU per operation, and the tail below saturation](hot-path.md)
 - [Hot tokens](hot-tokens.md)
+- [Anchors](anchors.md)
+- [The survey after a reboot](reboot-survey.md)
 - [The independent check](independent-check.md)
 - [Large writes](large-writes.md)
 - [The load generator](load-generator.md)

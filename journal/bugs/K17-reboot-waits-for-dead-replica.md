@@ -9,8 +9,6 @@ same state in both cases, and serving loses that write in the second. The same h
 no replica set together, so every majority that counted its vote has another member that must answer. It now skips a node that is being removed and shares no set with it, once a
 majority of the metadata replicas has confirmed its topology. This was shown by the unit test only.
 
-**Tests.** `RollbackCheckTest.nodeThatTakesOverARangeNeedsOnlyItsIntactReplicas`. Expected to fail: `rebootedNodeWithACurrentDiskStartsWhileOneReplicaIsDead`. **Cost.** None.
+**Tests.** `RollbackCheckTest.nodeThatTakesOverARangeNeedsOnlyItsIntactReplicas`. **Cost.** None.
 
-**Waiting for each range separately** is not built. Withholding only the restart notice of an unproven range is not enough, by reasoning: a peer stores one notice for all ranges that it shares with
-an engine. The notice that A sends to C for a proven range would also disown A's lost votes on the range with the silent B, and B and C could later invalidate an acknowledged write.
-Notices must first name their ranges, and the engine must answer nothing on the others, promises and copies included. That changes recovery, and needs the model checker.
+**In 0.7.0** the node [waits for each range separately](../reboot-survey.md). `RebootScenarioTest` and `RebootIT` show it, and replace the expected failure.

@@ -27,3 +27,5 @@ A model that had not written the argument checked it. It read the argument and t
 - A copy that lacks only its last exchange, or its last work for an unreachable coordinator: **the argument is too strong.** The rollback is undetectable, but another replica can still hold its own vote for the write.
   The state equals that of a run in which this node never got the message, and committing would be right in both. So a rebooted node could refrain from answering "no record" in a recovery until it has copied its peers' undecided votes.
   That changes the recovery rule and needs the model checker. It was not built, and the loss was not reproduced.
+
+**In 0.7.0** a rebooted node [surveys its peers](../reboot-survey.md), so that write survives. The model checker and `RebootScenarioTest` lose it without the survey.

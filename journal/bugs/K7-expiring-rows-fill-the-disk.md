@@ -33,3 +33,6 @@ A tester (a model) saw in the code that a range which no source serves kept its 
 
 **Cost.** A sweep that keeps up takes its share of the peak: about a quarter in that noisy run. The reserve is unusable for rows: with flushes of 48 MiB, a disk of 800 MB took only 200 MB.
 Passes after growth read up to five times the size of a bulk load. One message type, `DiskReport`, of version 6.
+
+**In 0.7.0** a `ReserveFile` holds the floor and the journal's margin, and is deleted when free space falls below the floor. A disk that other files have filled is then under high pressure, not critical. `FullDiskTest` shows it. The file counts as free space, so it costs no
+capacity. The expected failure remains for a writer that also takes the released space: a process cannot keep space that it has freed, short of a quota.

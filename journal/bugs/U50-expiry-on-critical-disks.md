@@ -8,3 +8,5 @@
 - **Real nodes.** With 20 MiB free, 80,000 reads over 16,000 expiring rows were all right, also with one node killed. None failed but one in flight at that node.
 - **What remains.** Such reads are refused again once a replica's journal has filled its segments, and another would leave less than 40 MiB. Every safe answer needs a durable record, and a failed write would stop the node. With 1 MiB free, the refusals began after 15 s, and no node stopped.
 - **Tests.** `ExpiryTest.readSeesExpiryWhileNoReplicaCanStoreATransaction` and `DiskSpaceScenarioTest.barrierSettlesExpiryDurablyOnCriticalReplicas`. `readsStartNoBarrierOnceTheJournalOfAReplicaIsFull` shows the remainder.
+
+**In 0.7.0** the [reserve file](K7-expiring-rows-fill-the-disk.md) keeps such disks from becoming critical, unless other files take it too.
