@@ -11,3 +11,5 @@
 - **What remains:** It removes nothing while nodes of 0.4.0 remain, or while a majority of some range has not confirmed the last schema fence, because a statement could still read the column.
 
 **In 0.7.0.** The cases beside an earlier release are gone, because this release [runs beside 0.6.0 only](../feature-level.md).
+If one read does not cover the partition, the scan now reads it from a [snapshot](../partition-snapshots.md), which needs neither a confirmed schema nor a pause in the writes. It no longer removes
+dropped cells, so beside nodes of 0.6.0, which keep no snapshots, it needs such a pause. Test: `ScanTest.scanPassesRowsOfADroppedColumnWhileTheirTokenIsWritten`.

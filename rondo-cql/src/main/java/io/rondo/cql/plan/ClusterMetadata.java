@@ -3,7 +3,6 @@ package io.rondo.cql.plan;
 import io.rondo.cql.horizon.InheritedHorizon;
 import io.rondo.cql.schema.Schema;
 import io.rondo.protocol.ring.FeatureLevel;
-import java.util.concurrent.CompletableFuture;
 
 /** What the node of an {@link Execution} currently knows about its cluster. Thread-safe. */
 public interface ClusterMetadata {
@@ -20,7 +19,4 @@ public interface ClusterMetadata {
 
     /** The outcomes that a restore or an earlier release may have lost. */
     InheritedHorizon getInheritedHorizon();
-
-    /** Whether every majority of every range stores the schema fence {@code version}, so that no statement can use an older table. */
-    CompletableFuture<Boolean> checkSchemaCoverage(long version);
 }

@@ -18,7 +18,6 @@ import io.rondo.cql.system.SystemTables;
 import io.rondo.protocol.api.DeadlineDatabase;
 import io.rondo.protocol.host.Clock;
 import io.rondo.protocol.ring.FeatureLevel;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
@@ -78,11 +77,6 @@ record Environment(
     @Override
     public Schema getSchema() {
         return schema.getSnapshot().value();
-    }
-
-    @Override
-    public CompletableFuture<Boolean> checkSchemaCoverage(long version) {
-        return cluster.checkSchemaCoverage(version);
     }
 
     @Override

@@ -1,21 +1,15 @@
 package io.rondo.cql.select;
 
 import io.rondo.cql.CqlException;
-import io.rondo.cql.command.PruneCommand;
 import io.rondo.cql.command.ReclaimCommand;
 import io.rondo.cql.plan.Execution;
 import io.rondo.cql.plan.Result;
 import io.rondo.cql.priority.Costs;
 import io.rondo.cql.priority.LowPriorityThread;
-import io.rondo.cql.reclaim.DroppedCells;
 import io.rondo.cql.reclaim.ExpiredRows;
-import io.rondo.cql.schema.Schema;
 import io.rondo.protocol.api.Callback;
-import io.rondo.protocol.api.Command;
-import io.rondo.protocol.api.Database;
 import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.api.ReadResult;
-import io.rondo.protocol.row.Page;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -96,12 +90,14 @@ final class ScanReader implements Callback<List<ReadResult>> {
             boolean isExhausted = source.consume(results, builder) && source.isExhausted();
             page = isExhausted || builder.isFull() ? builder.build(isExhausted) : null;
         } catch (CqlException e) {
+            source.closeSnapshot();
             execution.fail(e);
             return;
         }
         if (page == null) {
             fetchMore();
         } else {
+            source.closeSnapshot();
             execution.complete(page);
         }
     }
@@ -111,6 +107,7 @@ final class ScanReader implements Callback<List<ReadResult>> {
         if (failure.isOverload() && source.tryReduceReadAhead()) {
             fetchMore();
         } else {
+            source.closeSnapshot();
             execution.fail(CqlException.ofReadFailure(failure));
         }
     }
@@ -129,33 +126,8 @@ final class ScanReader implements Callback<List<ReadResult>> {
                         source.hasRestartedPartition() ? 1 : ReclaimCommand.MIN_INTERVAL_ROWS,
                         execution));
             }
-            if (commands.isEmpty() && source.hasRestartedPartition()) {
-                pruneDroppedCells(results.getFirst().pages().getLast());
-            } else {
-                submitReclamation(execution.getDatabase(), commands);
-            }
+            ExpiredRows.submitInTurn(execution.getDatabase(), commands.iterator(), isDone -> isReclaiming = !isDone);
         }
-    }
-
-    /** Shrinks the partition until one read covers it, because passes over a token that is being written never end. */
-    private void pruneDroppedCells(Page page) {
-        Schema schema = execution.getCluster().getSchema();
-        List<PruneCommand> commands =
-                DroppedCells.createCommands(schema, page.rows()).toList();
-        if (commands.isEmpty()) {
-            isReclaiming = false;
-            return;
-        }
-        Database database = execution.getDatabase();
-        var _ = execution
-                .getCluster()
-                .checkSchemaCoverage(schema.fenceVersion())
-                .exceptionally(_ -> false)
-                .thenAccept(isCovered -> submitReclamation(database, isCovered ? commands : List.of()));
-    }
-
-    private void submitReclamation(Database database, List<? extends Command> commands) {
-        ExpiredRows.submitInTurn(database, commands.iterator(), isDone -> isReclaiming = !isDone);
     }
 
     private void reserveAndFetch() {

@@ -57,8 +57,11 @@ final class ScanSource {
     /** How often the scan has returned to the first row of {@link #resumedPartition}. */
     private int restartCount;
 
-    /** That of the last read from the first row of {@link #resumedPartition} after a restart. */
+    /** That of the last read from the first row of {@link #resumedPartition} after a restart, while the cluster has no snapshots. */
     private @Nullable Timestamp restartFrontier;
+
+    /** That of {@link #resumedPartition}, if one read after a restart has not covered it. */
+    private @Nullable PartitionSnapshot snapshot;
 
     private int readCount = 1;
     private int maxReadCount = MAX_PARALLEL_READS;
@@ -97,7 +100,7 @@ final class ScanSource {
         readCount = Math.clamp(maxCount, 1, readCount);
     }
 
-    /** Whether the scan goes on only once a single read covers its partition, a pass over it meets no write, or it finds a live row there. */
+    /** Whether the scan goes on only once it has seen its partition at one instant, or finds a live row there. */
     boolean hasRestartedPartition() {
         return restartCount > 0;
     }
@@ -112,7 +115,15 @@ final class ScanSource {
 
         int rowLimit = Math.clamp(rowDemand, minRowLimit, MAX_SPAN_ROWS);
         int byteLimit = Math.min(maxSpanBytes, FETCH_BYTES / readCount);
-        if (resumedPartition != null) {
+        if (resumedPartition != null && restartCount > 1 && database.supportsSnapshots()) {
+            if (snapshot == null) {
+                snapshot = new PartitionSnapshot(database, resumedPartition);
+                position = getStaticRowKey(resumedPartition);
+            }
+            fetched.add(Span.ofInterval(position, Slice.getPrefixEnd(resumedPartition.prefix())));
+            snapshot.readChunk(List.copyOf(fetched), maxSpanBytes, Callbacks.map(callback, List::of));
+            return;
+        } else if (resumedPartition != null) {
             if (hasRestartedPartition() && isAtFirstRow(resumedPartition)) {
                 rowLimit = Span.UNLIMITED;
                 byteLimit = restartCount == 1 ? maxSpanBytes : Limits.MAX_REQUEST_BYTES;
@@ -165,7 +176,9 @@ final class ScanSource {
     /** Feeds the last fetch to {@code builder}. Returns false if that became full while rows may remain. */
     boolean consume(List<ReadResult> results, ResultBuilder builder) {
         if (resumedPartition != null) {
-            return consumeResumedPartition(resumedPartition, results.getFirst(), builder);
+            return snapshot != null
+                    ? consumeSnapshotChunk(resumedPartition, results.getFirst(), builder)
+                    : consumeResumedPartition(resumedPartition, results.getFirst(), builder);
         }
         int rowCount = results.stream()
                 .mapToInt(result -> result.pages().getFirst().rows().size())
@@ -191,18 +204,37 @@ final class ScanSource {
         return true;
     }
 
+    /** Call when the page ends. */
+    void closeSnapshot() {
+        if (snapshot != null) {
+            snapshot.close();
+            snapshot = null;
+        }
+    }
+
+    private boolean consumeSnapshotChunk(Partition partition, ReadResult chunk, ResultBuilder builder) {
+        Page page = chunk.pages().getFirst();
+        if ((Arrays.equals(position, getStaticRowKey(partition))
+                        && !builder.add(createEmptyStaticRow(partition), chunk))
+                || !page.rows().stream().allMatch(row -> builder.add(row, chunk))) {
+            return false;
+        }
+        if (page.isTruncated()) {
+            resumeAfter(page.rows().getLast().key(), builder);
+        } else {
+            leavePartition(partition);
+        }
+        endRestartsAfterPartition();
+        return true;
+    }
+
     private boolean consumeResumedPartition(Partition partition, ReadResult result, ResultBuilder builder) {
         if (result.pages().size() < 2) {
             throw invalid("A static row with expiring cells exceeds the limit of %d bytes for one snapshot"
                     .formatted(Limits.MAX_REQUEST_BYTES));
         }
         List<Row> staticRows = result.pages().getFirst().rows();
-        // An empty row replaces the static cells of the previous fetch.
-        Row staticRow = staticRows.isEmpty()
-                ? new Row(
-                        partition.getKey(Slice.STATIC_ROW.start()),
-                        StoredRow.decodeAll(null).encode())
-                : staticRows.getFirst();
+        Row staticRow = staticRows.isEmpty() ? createEmptyStaticRow(partition) : staticRows.getFirst();
         Page page = result.pages().getLast();
         if (hasRestartedPartition()) {
             rowBytes.raiseTo(page.byteCount());
@@ -223,14 +255,32 @@ final class ScanSource {
             position = getFirstRowKey(partition);
             restartCount++;
         } else {
-            position = Slice.getPrefixEnd(partition.prefix());
-            resumedPartition = null;
+            leavePartition(partition);
         }
+        endRestartsAfterPartition();
+        return true;
+    }
+
+    private void leavePartition(Partition partition) {
+        position = Slice.getPrefixEnd(partition.prefix());
+        resumedPartition = null;
+    }
+
+    private void endRestartsAfterPartition() {
         if (resumedPartition == null) {
             restartCount = 0;
             restartFrontier = null;
+            closeSnapshot();
         }
-        return true;
+    }
+
+    /** An empty row replaces the static cells of the previous fetch. */
+    private static Row createEmptyStaticRow(Partition partition) {
+        return new Row(getStaticRowKey(partition), StoredRow.decodeAll(null).encode());
+    }
+
+    private static byte[] getStaticRowKey(Partition partition) {
+        return partition.getKey(Slice.STATIC_ROW.start());
     }
 
     private boolean isAtFirstRow(Partition partition) {
@@ -238,7 +288,7 @@ final class ScanSource {
     }
 
     private static byte[] getFirstRowKey(Partition partition) {
-        return Keys.getSuccessor(partition.getKey(Slice.STATIC_ROW.start()));
+        return Keys.getSuccessor(getStaticRowKey(partition));
     }
 
     private void resumeAfter(byte[] lastKey, ResultBuilder builder) {

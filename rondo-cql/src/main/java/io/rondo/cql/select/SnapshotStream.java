@@ -1,22 +1,17 @@
 package io.rondo.cql.select;
 
-import static java.util.Objects.requireNonNull;
-
 import io.rondo.cql.CqlException;
 import io.rondo.cql.plan.Execution;
 import io.rondo.cql.priority.Costs;
 import io.rondo.cql.row.Partition;
-import io.rondo.cql.row.Slice;
 import io.rondo.protocol.api.Callback;
 import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.api.ReadResult;
-import io.rondo.protocol.api.SnapshotQuery;
 import io.rondo.protocol.row.Page;
 import io.rondo.protocol.row.Row;
 import io.rondo.protocol.row.Span;
 import java.util.ArrayDeque;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Computes a page of one partition that needs more rows than a fetch should hold, such as an aggregate. A replica keeps a snapshot of
@@ -33,40 +28,31 @@ final class SnapshotStream implements Callback<ReadResult> {
 
     private final long deadlineMicros;
 
-    /** Has the handle and the time of the snapshot. */
-    private @Nullable ReadResult openResult;
+    private final PartitionSnapshot snapshot;
 
     SnapshotStream(Execution execution, BoundQuery query, List<Span> selectedSpans) {
         this.execution = execution;
         builder = ResultBuilder.take(query);
         selectedSpans.forEach(span ->
                 spans.add(PartitionSpans.limit(span, query.query().isReversed(), Span.UNLIMITED, Span.UNLIMITED)));
+        snapshot = new PartitionSnapshot(
+                execution.getDatabase(), Partition.ofKey(spans.getFirst().start()));
         deadlineMicros = execution.getClock().getMonotonicMicros() + ScanReader.TIMEOUT_MICROS;
     }
 
     void start() {
-        Span interval = Partition.ofKey(spans.getFirst().start()).getSpan(Slice.WHOLE_PARTITION);
-        execution
-                .getMemoryMeter()
-                .reserveReadBytes(
-                        (long) CHUNK_BYTES + builder.getMaxResultBytes(),
-                        () -> execution
-                                .getDatabase()
-                                .read(SnapshotQuery.encodeOpen(interval), Callbacks.then(this, result -> {
-                                    openResult = result;
-                                    readChunk();
-                                })));
+        execution.getMemoryMeter().reserveReadBytes((long) CHUNK_BYTES + builder.getMaxResultBytes(), this::readChunk);
     }
 
     @Override
     public void onSuccess(ReadResult chunk) {
         execution.getCostMeter().addCost(Costs.estimateFetch(chunk.pages()) / SnapshotReader.LARGE_FETCH_COST_DIVISOR);
-        execution.getCostMeter().runAtLowPriority(() -> consumeChunk(chunk.pages()));
+        execution.getCostMeter().runAtLowPriority(() -> consumeChunk(chunk));
     }
 
     @Override
     public void onFailure(Failure failure) {
-        closeSnapshot();
+        snapshot.close();
         execution.fail(CqlException.ofReadFailure(failure));
     }
 
@@ -75,15 +61,14 @@ final class SnapshotStream implements Callback<ReadResult> {
             onFailure(Failure.TIMEOUT);
             return;
         }
-        byte[] handle = SnapshotQuery.decodeHandle(requireNonNull(openResult));
         execution.getCostMeter().expectCost(Costs.estimateLookups(1));
-        execution.getDatabase().read(SnapshotQuery.encodeRead(handle, List.copyOf(spans), CHUNK_BYTES), this);
+        snapshot.readChunk(List.copyOf(spans), CHUNK_BYTES, this);
     }
 
-    private void consumeChunk(List<Page> pages) {
+    private void consumeChunk(ReadResult chunk) {
         boolean needsChunk = false;
         try {
-            boolean isExhausted = pages.stream().allMatch(this::addPage) && spans.isEmpty();
+            boolean isExhausted = chunk.pages().stream().allMatch(page -> addPage(page, chunk)) && spans.isEmpty();
             needsChunk = !isExhausted && !builder.isFull();
             if (!needsChunk) {
                 execution.complete(builder.build(isExhausted));
@@ -92,7 +77,7 @@ final class SnapshotStream implements Callback<ReadResult> {
             execution.fail(e);
         } finally {
             if (!needsChunk) {
-                closeSnapshot();
+                snapshot.close();
             }
         }
         if (needsChunk) {
@@ -101,9 +86,9 @@ final class SnapshotStream implements Callback<ReadResult> {
     }
 
     /** Adds the next rows of the first of {@link #spans}, or returns false if the result became full before their end. */
-    private boolean addPage(Page page) {
+    private boolean addPage(Page page, ReadResult chunk) {
         for (Row row : page.rows()) {
-            if (!builder.add(row, requireNonNull(openResult))) {
+            if (!builder.add(row, chunk)) {
                 return false;
             }
         }
@@ -112,14 +97,5 @@ final class SnapshotStream implements Callback<ReadResult> {
             spans.addFirst(remainder);
         }
         return true;
-    }
-
-    /** If this fails, the snapshot expires. */
-    private void closeSnapshot() {
-        if (openResult != null) {
-            execution
-                    .getDatabase()
-                    .read(SnapshotQuery.encodeClose(SnapshotQuery.decodeHandle(openResult)), Callbacks.ignore());
-        }
     }
 }

@@ -16,7 +16,6 @@ import io.rondo.protocol.api.Database;
 import io.rondo.protocol.host.Clock;
 import io.rondo.protocol.ring.FeatureLevel;
 import io.rondo.protocol.ring.Ranges;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -85,10 +84,5 @@ public record MemoryExecution(
     @Override
     public InheritedHorizon getInheritedHorizon() {
         return InheritedHorizon.NONE;
-    }
-
-    @Override
-    public CompletableFuture<Boolean> checkSchemaCoverage(long version) {
-        return CompletableFuture.completedFuture(false);
     }
 }

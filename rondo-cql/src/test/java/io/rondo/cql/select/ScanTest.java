@@ -11,7 +11,6 @@ import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.api.ReadResult;
 import io.rondo.protocol.row.Page;
 import io.rondo.protocol.row.Row;
-import io.rondo.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -113,28 +112,36 @@ class ScanTest {
         assertThat(session.runPaged("SELECT c, s FROM t", 100)).containsExactly("null, 0");
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void scanPassesRowsOfADroppedColumnWhileTheirTokenIsWritten(boolean isSchemaCovered) {
+    @Test
+    void scanPassesRowsOfADroppedColumnWhileTheirTokenIsWritten() {
         IntStream.range(0, 40)
                 .forEach(index ->
                         session.run("UPDATE t SET s = 0, b = ? WHERE k = 1 AND c = " + index, new byte[900_000]));
         session.define("ALTER TABLE t DROP b");
-        session.setSchemaCovered(isSchemaCovered);
         int maxReadCount = database.getReadCount() + 200;
         database.setReadListener(readCount -> {
             assertThat(readCount).isLessThan(maxReadCount);
             session.run("UPDATE t SET s = 1 WHERE k = 1");
         });
 
-        if (isSchemaCovered) {
-            assertThat(session.runPaged("SELECT c, s FROM t", 100)).containsExactly("null, 1");
-        } else {
-            KnownBug.expectFailure(
-                    "W66",
-                    () -> assertThat(session.runPaged("SELECT c, s FROM t", 100))
-                            .containsExactly("null, 1"));
-        }
+        assertThat(session.runPaged("SELECT c, s FROM t", 100)).containsExactly("null, 1");
+    }
+
+    /** The row moves between the two ends of the partition before every read, so only a snapshot shows it once. */
+    @Test
+    void rowThatKeepsMovingYieldsNoStaticOnlyRow() {
+        IntStream.range(0, 8)
+                .forEach(index -> session.run("UPDATE t SET b = ? WHERE k = 1 AND c = " + index, new byte[900_000]));
+        session.run("UPDATE t SET s = 1, v = 1 WHERE k = 1 AND c = 100");
+        session.define("ALTER TABLE t DROP b");
+        database.setReadListener(readCount -> {
+            assertThat(readCount).isLessThan(1000);
+            session.run(
+                    "BEGIN BATCH DELETE FROM t WHERE k = 1 AND c = %d; UPDATE t SET v = 1 WHERE k = 1 AND c = %d; APPLY BATCH"
+                            .formatted(readCount % 2 == 0 ? 100 : -1, readCount % 2 == 0 ? -1 : 100));
+        });
+
+        assertThat(session.runPaged("SELECT c, s FROM t", 100)).isNotEmpty().isSubsetOf("-1, 1", "100, 1");
     }
 
     @Test

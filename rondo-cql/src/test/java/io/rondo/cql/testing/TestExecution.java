@@ -21,7 +21,6 @@ import io.rondo.protocol.host.Clock;
 import io.rondo.protocol.ring.FeatureLevel;
 import io.rondo.protocol.ring.Ranges;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** An execution that collects its results and errors in {@code answers}. */
@@ -36,7 +35,6 @@ public record TestExecution(
         Clock getClock,
         FeatureLevel getFeatureLevel,
         Schema getSchema,
-        boolean isSchemaCovered,
         TestDriver driver,
         List<Object> answers)
         implements Execution, Caller, ClusterMetadata {
@@ -48,11 +46,6 @@ public record TestExecution(
     @Override
     public void fail(CqlException error) {
         answers.add(error);
-    }
-
-    @Override
-    public CompletableFuture<Boolean> checkSchemaCoverage(long version) {
-        return CompletableFuture.completedFuture(isSchemaCovered);
     }
 
     @Override

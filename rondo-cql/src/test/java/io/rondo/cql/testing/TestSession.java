@@ -12,8 +12,8 @@ import io.rondo.cql.horizon.InheritedHorizon;
 import io.rondo.cql.plan.Plan;
 import io.rondo.cql.plan.Result;
 import io.rondo.cql.planner.Planner;
-import io.rondo.cql.schema.Index;
 import io.rondo.cql.reclaim.LocalExpiry;
+import io.rondo.cql.schema.Index;
 import io.rondo.cql.schema.Schema;
 import io.rondo.cql.schema.Table;
 import io.rondo.cql.syntax.DataStatement;
@@ -37,7 +37,6 @@ import java.util.stream.IntStream;
 public final class TestSession {
     private final CheckedDatabase database = new CheckedDatabase();
     private Schema schema = Schema.EMPTY;
-    private boolean isSchemaCovered;
     private FeatureLevel featureLevel = FeatureLevel.LATEST;
     private TestDriver driver;
     private InheritedHorizon inheritedHorizon = InheritedHorizon.NONE;
@@ -75,10 +74,6 @@ public final class TestSession {
             expiry.runStep(DiskPressure.NONE);
             database.removeGarbage(expiry);
         }
-    }
-
-    public void setSchemaCovered(boolean isCovered) {
-        isSchemaCovered = isCovered;
     }
 
     public void define(String cql) {
@@ -148,7 +143,6 @@ public final class TestSession {
                 database,
                 featureLevel,
                 schema,
-                isSchemaCovered,
                 driver,
                 new ArrayList<>());
         plan.execute(execution);
