@@ -18,7 +18,7 @@ With its pongs, the node names the peers that it lacks. Others then answer `Unav
 **Model checker.** The `-reboot` scenarios restore one node to any earlier disk of its run, and keep the replicas that could prove it silent. They found two errors in the first design. The survey must adopt fences, because an initiator
 counts its own barrier reply. And the marker must wait for the sync of what the survey has adopted. After that, `barrier`, `two-shard`, `two-shard-barrier` and `disjoint-anchor` passed 1,000,000 schedules each, as `three`, `five` and `non-member` had before.
 
-Of the nine mutations, random search catches six. It missed `SurveyOmitsTimestamp`, `SurveyOmitsPromise` and `VoteAfterSurvey` in 1,000,000 schedules each, so those three rules rest on reasoning.
+Of the nine mutations, random search catches six. It missed `SurveyOmitsTimestamp`, `SurveyOmitsPromise` and `VoteAfterSurvey` in 1,000,000 schedules each, so those have scripted counterexamples.
 
 **Simulator.** 500 seeds with ring changes passed, with 6,466 surveys and 7,015 doubtful transactions. A campaign never starts the engines of an old disk, since the claim checkers would object; `RebootScenarioTest` does.
 
