@@ -77,17 +77,16 @@ final class AnchorSelector {
         return useCounts.get(token) + previousUseCounts.get(token);
     }
 
+    /** Idle time starts no interval, so a drop keeps its anchor across a stall. */
     private void startIntervalIfDue() {
         long nowMicros = scheduler.getNowMicros();
         if (nowMicros < intervalEndMicros && useCounts.size() < MAX_TOKEN_COUNT) {
             return;
         }
-        long intervalMicros = settings.requestTimeoutMicros() / 2;
-        boolean isRecent = nowMicros < intervalEndMicros + intervalMicros;
-        previousUseCounts = isRecent ? useCounts : new Long2IntOpenHashMap();
-        previousCommandCount = isRecent ? commandCount : 0;
+        previousUseCounts = useCounts;
+        previousCommandCount = commandCount;
         commandCount = 0;
         useCounts = new Long2IntOpenHashMap();
-        intervalEndMicros = nowMicros + intervalMicros;
+        intervalEndMicros = nowMicros + settings.requestTimeoutMicros() / 2;
     }
 }

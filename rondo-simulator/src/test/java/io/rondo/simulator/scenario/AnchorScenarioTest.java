@@ -46,7 +46,9 @@ class AnchorScenarioTest {
         submitPurchases(1);
         scenario.runFor(SECOND);
         assertThat(outcomes.hasPackets()).isTrue();
-        scenario.runFor(3 * SECOND);
+        scenario.runFor(2 * SECOND);
+        scenario.awaitSuccess(scenario.append(1, TOKEN_A, TOKEN_B));
+        scenario.runFor(2 * SECOND);
         Interception accepts = scenario.observe(Packets.ofType(Accept.class));
         scenario.awaitSuccess(scenario.append(1, TOKEN_A, TOKEN_B));
 

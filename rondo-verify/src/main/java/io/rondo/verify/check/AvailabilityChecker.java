@@ -23,8 +23,8 @@ final class AvailabilityChecker {
     /** The time that nodes have to serve again after a fault has ended. */
     static final long RECOVERY_MICROS = 3_000_000;
 
-    /** The requests on the row of a drop, which is the anchor of its purchases. */
-    private static final Set<String> DROP_ROW_ACTIONS = Set.of("decrement", "read-drops");
+    /** The requests on the row of a lasting drop, which is the anchor of its purchases. */
+    private static final Set<String> DROP_ROW_ACTIONS = Set.of("lasting-decrement", "lasting-read-drops");
 
     private static final double MAX_UNSERVED_SHARE = 0.01;
     private static final double MAX_UNREFUSED_SHARE = 0.05;

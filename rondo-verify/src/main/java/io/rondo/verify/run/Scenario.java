@@ -142,7 +142,10 @@ public record Scenario(
             createFixed("index", 3, INDEXES, List.of(PROCESS, NETWORK, CLOCKS)),
             new Scenario("index-ring", 4, INDEXES, List.of(RING, PROCESS, NETWORK), true, List.of()),
             createFixed(
-                    "drop-majority", 6, List.of(WorkloadType.DROP), List.of(List.of(ProcessFaults::stopZoneAndNode))),
+                    "drop-majority",
+                    6,
+                    List.of(WorkloadType.LASTING_DROP),
+                    List.of(List.of(ProcessFaults::stopZoneAndNode))),
             createFixed("archive", 3, TRADES, List.of(PROCESS, NETWORK, MINORITY_CLOCKS, STORE_AND_SCHEMA)),
             new Scenario(
                     "archive-ring",

@@ -17,13 +17,14 @@ import java.util.stream.Stream;
  */
 final class DropWorkload implements Workload {
     private static final int DROP_COUNT = 16;
-    private static final long FIRST_STOCK = 50;
     private static final int BUYER_COUNT = 32;
     private static final long PRICE = 3;
-    private static final long INITIAL_COINS = 200;
     private static final String SELL = "SET stock = stock - 1, sold = sold + 1 WHERE id = :drop_id IF stock > 0;";
 
     private final Keyspace keyspace;
+    private final String actionPrefix;
+    private final long firstStock;
+    private final long initialCoins;
     private final PreparedStatement insertDrop;
     private final PreparedStatement insertBuyer;
     private final PreparedStatement decrement;
@@ -35,7 +36,11 @@ final class DropWorkload implements Workload {
     private final List<Long> buyers;
     private final AtomicInteger currentDropIndex = new AtomicInteger();
 
-    DropWorkload(Keyspace keyspace) {
+    /** @param isLasting whether the first row and the wallets outlast the run */
+    DropWorkload(Keyspace keyspace, boolean isLasting) {
+        actionPrefix = isLasting ? "lasting-" : "";
+        firstStock = isLasting ? 100_000_000 : 50;
+        initialCoins = isLasting ? 100_000_000 : 200;
         this.keyspace = keyspace;
         keyspace.createTable("drops", "stock bigint, sold bigint, PRIMARY KEY (id)");
         keyspace.createTable("buyers", "coins bigint, PRIMARY KEY (id)");
@@ -69,8 +74,8 @@ final class DropWorkload implements Workload {
                                         "setup",
                                         "buyers",
                                         List.of(buyer),
-                                        Map.of(getCoinKey(buyer), INITIAL_COINS),
-                                        insertBuyer.bind(buyer, INITIAL_COINS))))
+                                        Map.of(getCoinKey(buyer), initialCoins),
+                                        insertBuyer.bind(buyer, initialCoins))))
                 .toList();
     }
 
@@ -146,7 +151,7 @@ final class DropWorkload implements Workload {
         return new Call(
                 keyspace.allocateId(),
                 Model.BALANCE,
-                "read-" + table,
+                actionPrefix + "read-" + table,
                 table,
                 List.of(partition),
                 totals,
@@ -164,7 +169,7 @@ final class DropWorkload implements Workload {
         return new Call(
                 keyspace.allocateId(),
                 Model.BALANCE,
-                action,
+                actionPrefix + action,
                 table,
                 partitions,
                 Map.of(),
@@ -174,7 +179,7 @@ final class DropWorkload implements Workload {
     }
 
     private long getInitialStock(long drop) {
-        return FIRST_STOCK << drops.indexOf(drop);
+        return firstStock << drops.indexOf(drop);
     }
 
     private static String getUnitAsset(long drop) {

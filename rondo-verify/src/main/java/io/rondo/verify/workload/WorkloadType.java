@@ -18,6 +18,8 @@ public enum WorkloadType {
     TRADE,
     LEDGER,
     DROP,
+    /** One drop that begins before the first fault. No anchor protects a row from its first purchases. */
+    LASTING_DROP,
     INDEX,
     UNIQUE;
 
@@ -32,7 +34,7 @@ public enum WorkloadType {
             case TRANSACTION, TRANSACTION_IN_UPGRADE -> new TransactionWorkload(keyspace, this == TRANSACTION);
             case TRADE -> new TradeWorkload(keyspace);
             case LEDGER -> new LedgerWorkload(keyspace);
-            case DROP -> new DropWorkload(keyspace);
+            case DROP, LASTING_DROP -> new DropWorkload(keyspace, this == LASTING_DROP);
             case INDEX -> new IndexWorkload(keyspace);
             case UNIQUE -> new UniqueWorkload(keyspace);
         };
