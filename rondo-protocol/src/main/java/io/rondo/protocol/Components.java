@@ -2,6 +2,7 @@ package io.rondo.protocol;
 
 import io.rondo.protocol.admission.AdmissionController;
 import io.rondo.protocol.admission.Capacity;
+import io.rondo.protocol.admission.CreditIssuer;
 import io.rondo.protocol.api.Callback;
 import io.rondo.protocol.api.Command;
 import io.rondo.protocol.api.CommandDecoder;
@@ -18,6 +19,7 @@ import io.rondo.protocol.catchup.CatchUpSource;
 import io.rondo.protocol.catchup.RowRepair;
 import io.rondo.protocol.coordinator.Batcher;
 import io.rondo.protocol.coordinator.Coordinator;
+import io.rondo.protocol.coordinator.ForwardedCommandHandler;
 import io.rondo.protocol.execution.Executor;
 import io.rondo.protocol.execution.GarbageRemoval;
 import io.rondo.protocol.execution.OutcomeReplicator;
@@ -87,6 +89,7 @@ final class Components {
     final Peers peers;
     final Outbox outbox;
     final Capacity capacity;
+    final CreditIssuer credits;
     final AdmissionController admission;
     final HealthReports healthReports;
     final ResponseQueries responseQueries;
@@ -113,6 +116,7 @@ final class Components {
     final OutcomeSearch outcomeSearch;
     final Coordinator coordinator;
     final Batcher batcher;
+    final ForwardedCommandHandler forwardedCommands;
     final Reader reader;
     final ReadBatcher readBatcher;
     final BarrierRounds barriers;
@@ -142,10 +146,10 @@ final class Components {
         clock.setGaps(topology.clockGaps());
         ring = new Ring(topology);
         scheduler = new Scheduler(clock);
-        peers = new Peers(self.getAddress(), settings, scheduler, host.network(), ring::isMember, ring::getMemberCount);
+        peers = new Peers(self.getAddress(), settings, scheduler, host.network(), ring::isMember);
         failureDetector = new FailureDetector(self, settings, scheduler, peers);
         RoundTrips roundTrips = new RoundTrips(self, settings, scheduler, peers, failureDetector);
-        FlowControl flowControl = new FlowControl(self, scheduler, peers);
+        FlowControl flowControl = new FlowControl(self, peers);
         outbox = new Outbox(host, self, settings, ring, scheduler, peers, dispatcher::dispatch);
         healthReports = new HealthReports(self, settings, ring, scheduler, peers, failureDetector, outbox);
         diskSpaceGuard = new DiskSpaceGuard(
@@ -166,7 +170,8 @@ final class Components {
                 state.getCheckpointWriter()::saveScrubCursor);
         prefetcher = state.createPrefetcher();
         voteHold = new VoteHold(ring, scheduler, outbox, state, dispatcher::dispatchParked);
-        watermarks = new Watermarks(self, settings, ring, scheduler, failureDetector, outbox, observer, state);
+        watermarks =
+                new Watermarks(self, settings, ring, scheduler, failureDetector, flowControl, outbox, observer, state);
         survey = new RebootSurvey(
                 self,
                 ring,
@@ -235,7 +240,8 @@ final class Components {
                 diskSpaceGuard,
                 stalls,
                 voteHold);
-        admission = new AdmissionController(self, settings, scheduler, failureDetector, outbox, observer, capacity);
+        credits = new CreditIssuer(settings.limits(), ring, scheduler, healthReports, observer);
+        admission = new AdmissionController(self, settings, scheduler, failureDetector, credits, observer, capacity);
         acceptor = new Acceptor(
                 self,
                 settings,
@@ -340,7 +346,18 @@ final class Components {
                 executor,
                 resolver);
         batcher = new Batcher(
-                settings, ring, scheduler, roundTrips, observer, schemaFence, capacity, admission, coordinator);
+                settings,
+                ring,
+                scheduler,
+                roundTrips,
+                observer,
+                schemaFence,
+                capacity,
+                admission,
+                coordinator,
+                host.largeRowTokens());
+        forwardedCommands = new ForwardedCommandHandler(
+                batcher, commandDecoder, command -> rowDamage.isAnyLost(command.getReads()), healthReports::isServing);
         completion = new Completion(self, ring, observer, state, learner, watermarks, resolver);
         readBatcher = new ReadBatcher(admission, scheduler, observer, state, reader, rowDamage);
         barriers = new BarrierRounds(

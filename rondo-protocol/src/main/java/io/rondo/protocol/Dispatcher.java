@@ -13,6 +13,7 @@ import io.rondo.protocol.message.BarrierResult;
 import io.rondo.protocol.message.CatchUpChunk;
 import io.rondo.protocol.message.CatchUpRefusal;
 import io.rondo.protocol.message.CatchUpRequest;
+import io.rondo.protocol.message.CommandResults;
 import io.rondo.protocol.message.CommandRows;
 import io.rondo.protocol.message.Commit;
 import io.rondo.protocol.message.DelegatedRead;
@@ -20,6 +21,7 @@ import io.rondo.protocol.message.DiskReport;
 import io.rondo.protocol.message.Eviction;
 import io.rondo.protocol.message.Fetch;
 import io.rondo.protocol.message.FilteredScrub;
+import io.rondo.protocol.message.ForwardedCommands;
 import io.rondo.protocol.message.ForwardedRead;
 import io.rondo.protocol.message.ForwardedResult;
 import io.rondo.protocol.message.HealthReport;
@@ -100,9 +102,11 @@ final class Dispatcher {
             case Message.ForTransaction forTransaction -> dispatchToTransaction(sender, forTransaction);
             case DelegatedRead delegated -> components.reader.onDelegatedRead(sender, delegated);
             case ForwardedRead forwarded -> components.reader.onForwardedRead(sender, forwarded);
+            case ForwardedCommands commands -> components.forwardedCommands.onCommands(sender, commands);
             case Fetch fetch -> onFetch(sender, fetch);
             case ResponseQuery query -> components.responseQueries.onQuery(sender, query);
             case Ping ping -> {
+                components.credits.startMeasurement();
                 components.healthReports.sendReportIfDue(sender);
                 components.outbox.runAfterPendingSync(() -> answerPing(sender, ping));
             }
@@ -215,6 +219,7 @@ final class Dispatcher {
             case Promise promise -> components.resolver.onPromise(sender, promise);
             case Refusal refusal -> onRefusal(sender, refusal);
             case ForwardedResult result -> components.reader.onForwardedResult(result);
+            case CommandResults results -> components.batcher.getForwarder().onResults(sender.nodeId(), results);
             case ReadRefusal refusal -> components.reader.onRefusal(sender, refusal);
             case BarrierReply reply -> components.barriers.onReply(sender, reply);
             case SurveyReply reply -> components.survey.onReply(sender, reply);
@@ -227,22 +232,21 @@ final class Dispatcher {
             case CatchUpRefusal refusal -> components.catchUp.onRefusal(refusal);
             case Pong pong -> {
                 components.peers.onPong(sender.nodeId(), pong);
-                components.admission.onPong();
+                components.admission.pollSoon();
                 components.healthReports.sendReportIfDue(sender);
             }
             case ResponseReport report -> components.responseQueries.onReport(report);
             case HealthReport report -> components.healthReports.onReport(sender.nodeId(), report);
             case DiskReport report -> components.diskSpaceGuard.onReport(sender.nodeId(), report);
-            case Backoff backoff -> components.peers.onBackoff(sender.nodeId(), backoff);
+            case Backoff _ -> {}
             case NewerEpoch newer -> components.outbox.requestEpoch(sender.nodeId(), newer.topologyEpoch());
         }
     }
 
     private void answerPing(Address sender, Ping ping) {
-        components.admission.sendBackoffIfShedding(sender);
         components.diskSpaceGuard.sendReportIfUnderPressure(sender);
         components.survey.sendReportIfWaiting(sender);
-        components.outbox.send(sender, new Pong(ping.sentMicros()));
+        components.outbox.send(sender, components.credits.createPong(sender.nodeId(), ping));
     }
 
     /** Without the definition, this replica has the outcome already, or treats the message as lost. */

@@ -125,8 +125,12 @@ public final class Engine implements Database {
     public void receive(int senderNodeId, int senderLoopIndex, Message message) {
         components.prefetcher.loadBatch();
         // A peer with a frozen disk still sends its reports.
-        if (message instanceof Message.Reply && !(message instanceof HealthReport)) {
-            components.peers.onReply(senderNodeId);
+        if (message instanceof Message.Reply reply && !(message instanceof HealthReport)) {
+            if (components.peers.onReply(senderNodeId, reply)) {
+                components.admission.pollSoon();
+            }
+        } else if (message instanceof Message.Request) {
+            components.credits.countRequest(senderNodeId);
         }
         if (!(message instanceof Ping
                 || message instanceof Pong
@@ -156,6 +160,7 @@ public final class Engine implements Database {
         components.clock.expireReading();
         components.capacity.recordPoll(nextPollMicros);
         components.peers.recordPoll(nextPollMicros);
+        components.credits.recordPoll(nextPollMicros);
         components.scheduler.finishStep();
         components.outbox.releaseSynced();
         do {
@@ -194,7 +199,7 @@ public final class Engine implements Database {
         components.readBatcher.read(spans, deadlineMicros, callback);
     }
 
-    /** Whether a multi-token transaction of this engine on one of {@code tokens} has recently waited long for its dependencies. */
+    /** Whether this engine considers one of {@code tokens} contended. */
     public boolean isContended(long[] tokens) {
         return components.batcher.isContended(tokens);
     }
@@ -261,6 +266,11 @@ public final class Engine implements Database {
     /** While the node sheds its clients, the writes that have not been proposed fail as unavailable. */
     public void setShedding(boolean isShedding) {
         components.capacity.setShedding(isShedding);
+    }
+
+    /** Refuses the commands that other engines forward from now on, and runs {@code onStopped} once the accepted ones are answered. */
+    public void stopAcceptingForwardedCommands(Runnable onStopped) {
+        components.forwardedCommands.stopAccepting(onStopped);
     }
 
     /** The number of transactions in memory. */

@@ -6,7 +6,9 @@ package io.rondo.protocol;
  * @param maxWaitMicros the longest time for which an engine queues a request, whatever its deadline
  * @param standingQueueMicros the duration from which a queue for busy replicas is overload, and no longer a burst
  * @param standingQueueLength the length of such a queue at which further requests are refused at once
- * @param windowRequests the unacknowledged requests to one peer
+ * @param targetDelayMicros the time for which the requests of peers should queue at most
+ * @param minCredit the requests that a peer may have queued before its first pong, and at a saturated engine
+ * @param maxCredit the requests that a peer may have queued at an idle engine
  * @param largeCommandBytes the size above which a command counts toward {@code maxLargeBytes}
  * @param maxLargeBytes the bytes of large commands in flight at which further ones wait
  * @param maxUnsyncedBytes the unsynced bytes of the journal above which no new transaction may add to it
@@ -21,7 +23,9 @@ public record Limits(
         long maxWaitMicros,
         long standingQueueMicros,
         int standingQueueLength,
-        int windowRequests,
+        long targetDelayMicros,
+        int minCredit,
+        int maxCredit,
         int largeCommandBytes,
         int maxLargeBytes,
         long maxUnsyncedBytes,
@@ -43,7 +47,9 @@ public record Limits(
                 /* maxWaitMicros= */ requestTimeoutMicros * 2 / 3,
                 /* standingQueueMicros= */ requestTimeoutMicros / 3,
                 /* standingQueueLength= */ 1024,
-                /* windowRequests= */ 1024,
+                /* targetDelayMicros= */ requestTimeoutMicros / 15,
+                /* minCredit= */ 4,
+                /* maxCredit= */ 1024,
                 /* largeCommandBytes= */ 4 << 10,
                 /* maxLargeBytes= */ 2 << 20,
                 /* maxUnsyncedBytes= */ 64 << 20,

@@ -197,14 +197,14 @@ final class ClientService {
      * @param isLeaving if true, drivers are about to close their connections, and get the time for it, because a
      *     close from this side fails the requests that are on their way
      */
-    void drain(boolean isLeaving) throws InterruptedException {
+    void drain(boolean isLeaving, CompletableFuture<?> forwardedCommands) throws InterruptedException {
         if (listener != null) {
             listener.close().await();
         }
         if (isLeaving) {
             awaitBriefly(initializer.awaitDisconnection());
         }
-        awaitBriefly(initializer.drain());
+        awaitBriefly(CompletableFuture.allOf(initializer.drain(), forwardedCommands));
         if (initializer.getConnectionCount() == 0) {
             // Until then, peers must learn from this node that a Python client's resend is no update of another
             // process.

@@ -251,7 +251,7 @@ final class RunningNode implements MembershipListener, AdministeredNode {
         LOGGER.info("Stopping");
         phase = Phase.STOPPING;
         if (clients != null) {
-            clients.drain(isLeaving);
+            clients.drain(isLeaving, startedEngines.join().stopAcceptingForwardedCommands());
         }
         if (archive != null) {
             archive.stop();

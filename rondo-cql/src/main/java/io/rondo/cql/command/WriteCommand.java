@@ -148,6 +148,11 @@ public final class WriteCommand implements Command {
     }
 
     @Override
+    public boolean isIdempotent() {
+        return guard != null;
+    }
+
+    @Override
     public boolean addsData() {
         return program.mutations().stream()
                 .anyMatch(mutation -> mutation instanceof Mutation.Update update

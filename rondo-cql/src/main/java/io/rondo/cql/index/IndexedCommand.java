@@ -147,6 +147,11 @@ final class IndexedCommand implements Command {
     }
 
     @Override
+    public boolean isIdempotent() {
+        return write.isIdempotent();
+    }
+
+    @Override
     public boolean addsData() {
         return write.addsData();
     }

@@ -9,12 +9,9 @@ import io.rondo.protocol.api.Command;
 import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.host.Event;
 import io.rondo.protocol.host.Observer;
-import io.rondo.protocol.message.Backoff;
 import io.rondo.protocol.ring.Shards;
-import io.rondo.protocol.runtime.Address;
 import io.rondo.protocol.runtime.FailureDetector;
 import io.rondo.protocol.runtime.Identity;
-import io.rondo.protocol.runtime.Outbox;
 import io.rondo.protocol.runtime.Scheduler;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -29,8 +26,6 @@ import java.util.Queue;
  * is examined, so a backlog costs no processor time. See journal/admission.md.
  */
 public final class AdmissionController {
-    /** The pings of the coordinators that got a {@link Backoff} arrive this far apart, so they resume one at a time. */
-    private static final long PING_SPACING_MICROS = 1000;
 
     private record Entry(Waiter waiter, long sequence) {
         static final Comparator<Entry> DEADLINE_ORDER = Comparator.<Entry>comparingLong(
@@ -63,7 +58,7 @@ public final class AdmissionController {
     private final Limits limits;
     private final Scheduler scheduler;
     private final FailureDetector failureDetector;
-    private final Outbox outbox;
+    private final CreditIssuer credits;
     private final Observer observer;
     private final Capacity capacity;
 
@@ -74,15 +69,13 @@ public final class AdmissionController {
     private Scheduler.Timer pollTimer = Scheduler.Timer.NONE;
     private boolean isPollDeferred;
     private long entryCount;
-    private long backoffUntilMicros = Long.MIN_VALUE;
-    private long lastScheduledPingMicros = Long.MIN_VALUE;
 
     public AdmissionController(
             Identity self,
             Settings settings,
             Scheduler scheduler,
             FailureDetector failureDetector,
-            Outbox outbox,
+            CreditIssuer credits,
             Observer observer,
             Capacity capacity) {
         this.self = self;
@@ -91,7 +84,7 @@ public final class AdmissionController {
         this.retentionMicros = limits.standingQueueMicros() / 3;
         this.scheduler = scheduler;
         this.failureDetector = failureDetector;
-        this.outbox = outbox;
+        this.credits = credits;
         this.observer = observer;
         this.capacity = capacity;
     }
@@ -125,8 +118,8 @@ public final class AdmissionController {
         schedulePoll();
     }
 
-    /** Examines the queues after the inputs of this iteration, since the pong may have opened a window. */
-    public void onPong() {
+    /** Examines the queues after the inputs of this iteration, since a window may have opened. */
+    public void pollSoon() {
         // A timer may not run until the next iteration, whose pongs would postpone it again.
         if (!queues.isEmpty() && !isPollDeferred) {
             isPollDeferred = true;
@@ -153,21 +146,6 @@ public final class AdmissionController {
         });
     }
 
-    /**
-     * Stops a coordinator that is no replica while this replica sheds requests. Drivers send a refused request to one node after
-     * another, and it would return from each of them at several times its cost.
-     */
-    public void sendBackoffIfShedding(Address receiver) {
-        long nowMicros = scheduler.getNowMicros();
-        if (nowMicros < backoffUntilMicros) {
-            lastScheduledPingMicros = Math.min(
-                    Math.max(lastScheduledPingMicros + PING_SPACING_MICROS, nowMicros + settings.minRetryMicros()),
-                    nowMicros + settings.requestTimeoutMicros());
-            observer.countEvent(Event.BACKOFF_SENT);
-            outbox.send(receiver, new Backoff(lastScheduledPingMicros - nowMicros));
-        }
-    }
-
     /** Other queues drain faster the longer they are, in batches, or all at once. */
     private boolean isOverloaded(WaitQueue queue) {
         return queue.bottleneck.reason() == Failure.REPLICAS_BUSY
@@ -177,7 +155,7 @@ public final class AdmissionController {
 
     private void shedRequest(Waiter waiter, Shards shards) {
         if (shards.getBit(self.getNodeId()) != 0) {
-            backoffUntilMicros = scheduler.getNowMicros() + retentionMicros;
+            credits.startShedding(retentionMicros);
         }
         observer.countEvent(Event.REQUEST_SHED);
         waiter.fail(Failure.REPLICAS_BUSY);
@@ -198,7 +176,6 @@ public final class AdmissionController {
 
     private void advanceQueue(WaitQueue queue) {
         while (!queue.isResuming && !queue.entries.isEmpty()) {
-            queue.setWindowReserved(false);
             Waiter waiter = queue.entries.element().waiter();
             Bottleneck bottleneck = waiter.findBottleneck();
             if (isExpired(waiter, queue.bottleneck)) {
@@ -208,19 +185,14 @@ public final class AdmissionController {
             } else if (bottleneck == null) {
                 queue.entries.remove();
                 observer.countEvent(Event.REQUEST_RESUMED);
-                // New requests whose tasks are already deferred must still find the window reserved.
-                scheduler.defer(() -> queue.setWindowReserved(false));
                 waiter.resume();
-                queue.setWindowReserved(true);
                 // The waiter takes its capacity in a deferred task, which must run before the next is examined.
                 queue.isResuming = true;
                 scheduler.defer(() -> {
                     queue.isResuming = false;
                     advanceQueue(queue);
                 });
-                return;
             } else if (bottleneck.equals(queue.bottleneck)) {
-                queue.setWindowReserved(true);
                 capacity.startClearing(bottleneck);
                 return;
             } else {
@@ -228,6 +200,7 @@ public final class AdmissionController {
                 holdOrRefuse(waiter, bottleneck);
             }
         }
+        queue.setWindowReserved(queue.isResuming);
     }
 
     private boolean isExpired(Waiter waiter, Bottleneck bottleneck) {

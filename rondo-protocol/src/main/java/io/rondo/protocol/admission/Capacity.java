@@ -73,8 +73,18 @@ public final class Capacity {
         this.reportedFullRanges = new FullRanges(scheduler, ring.getRanges().getCount());
     }
 
-    public @Nullable Bottleneck findReadBottleneck(long token, Shards shards) {
-        boolean isCongested = isWindowTaken(shards, token);
+    /** The claim of a request on the windows of its replicas. */
+    public enum Turn {
+        /** It needs room, and must not overtake the requests that wait for that. */
+        LAST,
+        /** It needs room. */
+        FIRST,
+        /** It has waited for its room, or replaces a transaction that has finished. */
+        GRANTED
+    }
+
+    public @Nullable Bottleneck findReadBottleneck(long token, Shards shards, Turn turn) {
+        boolean isCongested = isWindowTaken(shards, token, turn);
         // A read blocks nothing, so it starts despite a mere suspicion.
         if (!hasLiveMajority(shards)
                 && (isCongested || failureDetector.isMajorityLost(shards, scheduler.getNowMicros()))) {
@@ -83,8 +93,7 @@ public final class Capacity {
         return isCongested ? Bottleneck.ofShards(Failure.REPLICAS_BUSY, shards) : null;
     }
 
-    /** {@code needsWindow} is false if the transaction replaces one that has finished, and so adds nothing to the peers' queues. */
-    public @Nullable Bottleneck findWriteBottleneck(Command command, int commandBytes, boolean needsWindow) {
+    public @Nullable Bottleneck findWriteBottleneck(Command command, int commandBytes, Turn turn) {
         long[] tokens = command.getTokens();
         if (isShedding(tokens[0])) {
             return new Bottleneck(Failure.UNAVAILABLE, null, 0, true);
@@ -96,7 +105,7 @@ public final class Capacity {
             return new Bottleneck(spaceFailure, null, 0, true);
         }
         for (long token : tokens) {
-            Bottleneck bottleneck = findTokenBottleneck(token, tokens.length > 1, needsWindow);
+            Bottleneck bottleneck = findTokenBottleneck(token, tokens.length > 1, turn);
             if (bottleneck != null) {
                 return bottleneck;
             }
@@ -115,7 +124,7 @@ public final class Capacity {
         return null;
     }
 
-    private @Nullable Bottleneck findTokenBottleneck(long token, boolean isMultiToken, boolean needsWindow) {
+    private @Nullable Bottleneck findTokenBottleneck(long token, boolean isMultiToken, Turn turn) {
         int range = ring.getRange(token);
         Shards shards = ring.getShards(range);
         if (reportedFullRanges.contains(range) || memoryGuard.isFull(token)) {
@@ -127,7 +136,7 @@ public final class Capacity {
             return Bottleneck.ofToken(Failure.PARTITION_BLOCKED, token);
         } else if (stalls.countPendingBelowFence(token) >= limits.maxChainLength()) {
             return Bottleneck.ofToken(Failure.CONTENTION, token);
-        } else if (needsWindow && isWindowTaken(shards, token)) {
+        } else if (isWindowTaken(shards, token, turn)) {
             return Bottleneck.ofShards(Failure.REPLICAS_BUSY, shards);
         }
         return hasUnreadBacklog(shards) ? Bottleneck.ofShards(Failure.PAUSED, shards) : null;
@@ -208,9 +217,10 @@ public final class Capacity {
     }
 
     /** The metadata partition is exempt, because adding nodes needs it. */
-    private boolean isWindowTaken(Shards shards, long token) {
+    private boolean isWindowTaken(Shards shards, long token, Turn turn) {
         return token != Ranges.METADATA_TOKEN
-                && ((!reservedWindows.isEmpty() && reservedWindows.contains(shards))
+                && turn != Turn.GRANTED
+                && ((turn == Turn.LAST && !reservedWindows.isEmpty() && reservedWindows.contains(shards))
                         || flowControl.isCongested(shards));
     }
 

@@ -11,10 +11,11 @@ public interface Waiter {
     /** The time at which this request is refused unless it has started. See {@link Limits#clampDeadline}. */
     long getDeadlineMicros();
 
+    /** Ignores the requests that wait for the same window. */
     @Nullable
     Bottleneck findBottleneck();
 
-    /** Tries to start again. */
+    /** Starts this request, whose turn has come, by the end of the deferred tasks that the call schedules. */
     void resume();
 
     void fail(Failure failure);

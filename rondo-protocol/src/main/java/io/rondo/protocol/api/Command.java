@@ -50,6 +50,11 @@ public interface Command {
      */
     default void recordLoss(Workspace workspace, long token, long timestampMicros) {}
 
+    /** Whether a second execution changes nothing and returns the result of the first. */
+    default boolean isIdempotent() {
+        return isReadOnly();
+    }
+
     /** Whether {@link #execute} never writes. Such a command can share a transaction even if its reads have limits. */
     default boolean isReadOnly() {
         return false;

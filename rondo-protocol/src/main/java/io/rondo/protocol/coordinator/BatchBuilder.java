@@ -1,23 +1,29 @@
 package io.rondo.protocol.coordinator;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import it.unimi.dsi.fastutil.longs.LongSets;
 import java.util.ArrayList;
 import java.util.List;
 
 /** Collects the requests of one transaction up to its limits, with the read-only ones ahead of the writes. */
 final class BatchBuilder {
     private static final int MAX_BYTES = 1 << 20;
-    private static final int MAX_EXTRA_TOKENS = 1024;
+    private static final int MAX_TOKENS = 1024;
     private static final int MAX_READ_ONLY_COMMANDS = 32;
 
     // The approximate processor time of a batch. See journal/hot-tokens.md.
     private static final long MICROS_PER_COMMAND = 3;
-    private static final long MICROS_PER_EXTRA_TOKEN = 12;
+    private static final long MICROS_PER_TOKEN = 12;
 
     private final List<Request> requests;
     private final int maxCommandCount;
     private final long budgetMicros;
     private int byteCount;
-    private int extraTokenCount;
+    /** The distinct tokens of the multi-token commands. */
+    private LongSet tokens = LongSets.emptySet();
+
     private int readOnlyCount;
 
     BatchBuilder(int maxCommandCount, long budgetMicros) {
@@ -29,8 +35,8 @@ final class BatchBuilder {
     boolean hasRoomFor(Request request) {
         return requests.size() < maxCommandCount
                 && byteCount < MAX_BYTES
-                && extraTokenCount < MAX_EXTRA_TOKENS
-                && requests.size() * MICROS_PER_COMMAND + extraTokenCount * MICROS_PER_EXTRA_TOKEN < budgetMicros
+                && tokens.size() < MAX_TOKENS
+                && requests.size() * MICROS_PER_COMMAND + tokens.size() * MICROS_PER_TOKEN < budgetMicros
                 && readOnlyCount < MAX_READ_ONLY_COMMANDS
                 && (requests.size() == readOnlyCount || request.command.isReadOnly() || !request.hasLimitedRead());
     }
@@ -42,7 +48,10 @@ final class BatchBuilder {
     void add(Request request) {
         requests.add(request.command.isReadOnly() ? readOnlyCount++ : requests.size(), request);
         byteCount += request.encoded.length;
-        extraTokenCount += request.command.getTokens().length - 1;
+        if (request.command.getTokens().length > 1 && maxCommandCount > 1) {
+            tokens = tokens.isEmpty() ? new LongOpenHashSet() : tokens;
+            tokens.addAll(LongArrayList.wrap(request.command.getTokens()));
+        }
     }
 
     List<Request> getRequests() {

@@ -5,6 +5,7 @@ import io.rondo.protocol.admission.AdmissionController;
 import io.rondo.protocol.admission.Capacity;
 import io.rondo.protocol.api.Callback;
 import io.rondo.protocol.api.Command;
+import io.rondo.protocol.host.LargeRowTokens;
 import io.rondo.protocol.host.Observer;
 import io.rondo.protocol.ring.Ring;
 import io.rondo.protocol.ring.Shards;
@@ -25,7 +26,10 @@ public final class Batcher {
     final Capacity capacity;
     final AdmissionController admission;
     final Coordinator coordinator;
+    final LargeRowTokens largeRowTokens;
+    final ContendedTokens contendedTokens;
     final ConflictScheduler conflicts;
+    private final CommandForwarder forwarder;
     private final Long2ObjectMap<CommandQueue> queuesByToken = new Long2ObjectOpenHashMap<>();
     private int unansweredCount;
 
@@ -38,7 +42,9 @@ public final class Batcher {
             LongSupplier schemaFence,
             Capacity capacity,
             AdmissionController admission,
-            Coordinator coordinator) {
+            Coordinator coordinator,
+            LargeRowTokens largeRowTokens) {
+        this.largeRowTokens = largeRowTokens;
         this.settings = settings;
         this.ring = ring;
         this.scheduler = scheduler;
@@ -48,10 +54,17 @@ public final class Batcher {
         this.capacity = capacity;
         this.admission = admission;
         this.coordinator = coordinator;
+        this.contendedTokens = new ContendedTokens(scheduler, settings.limits().leaseMicros());
+        this.forwarder = new CommandForwarder(this);
         this.conflicts = new ConflictScheduler(this);
     }
 
     public void submit(Command command, long deadlineMicros, Callback<byte[]> callback) {
+        submit(command, command.getSchemaVersion(), Request.NO_HOME_TOKEN, deadlineMicros, callback);
+    }
+
+    void submit(
+            Command command, long schemaVersion, long senderHomeToken, long deadlineMicros, Callback<byte[]> callback) {
         // One queue may fill only three quarters of maxRequests, which leaves capacity for other tokens.
         if (admission.tryAccept(unansweredCount + getWaitingCount(command.getTokens()) / 3, callback)) {
             unansweredCount++;
@@ -61,16 +74,33 @@ public final class Batcher {
                 long delayedDeadlineMicros =
                         settings.limits().clampDeadline(deadlineMicros, scheduler.getNowMicros()) + delayMicros;
                 scheduler.schedule(
-                        delayMicros, () -> enqueueRequest(new Request(this, command, delayedDeadlineMicros, callback)));
+                        delayMicros,
+                        () -> acceptRequest(new Request(
+                                this, command, schemaVersion, senderHomeToken, delayedDeadlineMicros, callback)));
             } else {
-                enqueueRequest(new Request(this, command, deadlineMicros, callback));
+                acceptRequest(new Request(this, command, schemaVersion, senderHomeToken, deadlineMicros, callback));
             }
         }
     }
 
-    /** See {@link ConflictScheduler#isContended}. */
+    /** Whether a multi-token command on one of {@code tokens} would be batched. */
     public boolean isContended(long[] tokens) {
-        return conflicts.isContended(tokens);
+        return contendedTokens.containsAny(tokens);
+    }
+
+    public CommandForwarder getForwarder() {
+        return forwarder;
+    }
+
+    Shards getShards(long token) {
+        return ring.getShards(ring.getRange(token));
+    }
+
+    private void acceptRequest(Request request) {
+        if (request.command.getTokens().length > 1) {
+            conflicts.onAccepted(request);
+        }
+        enqueueRequest(request);
     }
 
     void enqueueRequest(Request request) {
@@ -81,7 +111,7 @@ public final class Batcher {
         }
         CommandQueue queue = queuesByToken.get(tokens[0]);
         if (queue == null) {
-            queue = new CommandQueue(this, tokens[0], false);
+            queue = new CommandQueue(this, tokens[0], CommandQueue.Kind.SINGLE_TOKEN);
             queuesByToken.put(tokens[0], queue);
         }
         queue.addRequest(request);
@@ -92,17 +122,22 @@ public final class Batcher {
         return Math.max(settings.limits().longWaitMicros(), roundTrips.getTimeoutMicros(shards));
     }
 
-    void onAnswered() {
+    void onAnswered(Request request) {
         unansweredCount--;
+        if (request.command.getTokens().length > 1) {
+            conflicts.onAnswered(request);
+        }
     }
 
     void removeQueue(long token, CommandQueue queue) {
-        queuesByToken.remove(token, queue);
+        if (!queuesByToken.remove(token, queue)) {
+            conflicts.removeQueue(token, queue);
+        }
     }
 
     private int getWaitingCount(long[] tokens) {
         if (tokens.length > 1) {
-            return conflicts.getWaitingCount();
+            return conflicts.getUnansweredCount();
         }
         CommandQueue queue = queuesByToken.get(tokens[0]);
         return queue == null ? 0 : queue.getWaitingCount();

@@ -1,6 +1,7 @@
 package io.rondo.protocol.coordinator;
 
 import io.rondo.protocol.admission.Bottleneck;
+import io.rondo.protocol.admission.Capacity;
 import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.host.Event;
 import io.rondo.protocol.message.Outcome;
@@ -24,7 +25,7 @@ final class CommandQueue implements Proposal.Listener {
     /** A batch occupies an event loop without interruption. Its processor time may be one round trip, and at least this. */
     private static final long MIN_BATCH_MICROS = 1000;
 
-    /** A batch may also take the last transaction's wait for its dependencies, divided by this. */
+    /** A batch may also take the wait of its commands in this queue and of the last transaction for its dependencies, divided by this. */
     private static final int WAIT_PER_BATCH_TIME = 25;
 
     /** Fewer multi-token commands than this gain more from one large batch than from two that overlap. */
@@ -33,14 +34,20 @@ final class CommandQueue implements Proposal.Listener {
     /** The fixed cost of a transaction is small beside that of so many commands. */
     private static final int MIN_AMORTIZED_COMMANDS = 32;
 
-    /** After a multi-token batch of this size or less, the next one does not wait for further commands. */
-    private static final int MAX_UNAWAITED_COMMANDS = 8;
+    enum Kind {
+        /** The single-token commands of {@link #token}. */
+        SINGLE_TOKEN,
+        /** One multi-token command. */
+        SINGLE_COMMAND,
+        /** The multi-token commands whose home token is {@link #token}. */
+        CONTENDED_GROUP
+    }
 
     private record Proposed(List<Request> batch, long startMicros) {}
 
     private final Batcher batcher;
     private final long token;
-    private final boolean isMultiToken;
+    private final Kind kind;
 
     /** Oldest first. */
     private final ArrayDeque<Request> waiting = new ArrayDeque<>(1);
@@ -49,12 +56,15 @@ final class CommandQueue implements Proposal.Listener {
     private Scheduler.Timer timer = Scheduler.Timer.NONE;
     private long lastWaitMicros;
     private boolean hasExecutedLast;
+    /** Whether a command has been left out of a batch for its replica sets. A transaction for each set is then too slow. */
+    private boolean isMixing;
+
     private boolean isFlushScheduled;
 
-    CommandQueue(Batcher batcher, long token, boolean isMultiToken) {
+    CommandQueue(Batcher batcher, long token, Kind kind) {
         this.batcher = batcher;
         this.token = token;
-        this.isMultiToken = isMultiToken;
+        this.kind = kind;
     }
 
     int getWaitingCount() {
@@ -79,16 +89,12 @@ final class CommandQueue implements Proposal.Listener {
     public void onExecuted(List<Request> batch, Outcome outcome, long waitMicros) {
         batcher.capacity.recordGrowth(getMeanGrowthBytes(batch, outcome));
         lastWaitMicros = waitMicros;
-        if (isMultiToken) {
-            batcher.conflicts.onExecuted(outcome.tokens(), waitMicros);
+        if (kind == Kind.SINGLE_COMMAND) {
+            long durationMicros =
+                    batcher.scheduler.getNowMicros() - inFlight.getLast().startMicros();
+            batcher.conflicts.onExecutedAlone(outcome.tokens(), durationMicros - waitMicros, waitMicros);
         }
-        if (isMultiToken && batch.size() > MAX_UNAWAITED_COMMANDS && waiting.size() < MIN_PIPELINED_COMMANDS / 2) {
-            // The next batch would wait for other coordinators anyway, and meanwhile these clients can join it.
-            batcher.scheduler.schedule(
-                    Math.min(waitMicros, batcher.settings.minRetryMicros()) / 2, () -> finishTransaction(batch, true));
-        } else {
-            finishTransaction(batch, true);
-        }
+        finishTransaction(batch, true);
     }
 
     @Override
@@ -147,9 +153,9 @@ final class CommandQueue implements Proposal.Listener {
         }
     }
 
-    private void releaseClaims(Request request) {
-        if (isMultiToken) {
-            batcher.conflicts.releaseClaims(request, this);
+    void releaseClaims(Request request) {
+        if (kind == Kind.SINGLE_COMMAND) {
+            batcher.conflicts.releaseClaims(request);
         }
     }
 
@@ -167,11 +173,16 @@ final class CommandQueue implements Proposal.Listener {
                 && (nowMicros >= waiting.element().deadlineMicros || batcher.capacity.isShedding(token))) {
             Request request = waiting.remove();
             releaseClaims(request);
-            // The transactions in flight are the reason, unless something else has kept those from finishing.
-            Bottleneck bottleneck = request.findBottleneck();
-            request.fail(bottleneck == null ? Failure.CONTENTION : bottleneck.reason());
+            request.refuse();
         }
-        while (!waiting.isEmpty() && (hasCapacity() || (isMultiToken && nowMicros >= getLeaseEndMicros()))) {
+        if (kind == Kind.CONTENDED_GROUP && batcher.contendedTokens.getHomeToken(token) != token) {
+            // The group has been merged into another.
+            List<Request> requests = List.copyOf(waiting);
+            waiting.clear();
+            requests.forEach(batcher::enqueueRequest);
+        }
+        while (!waiting.isEmpty()
+                && (hasCapacity() || (kind == Kind.CONTENDED_GROUP && nowMicros >= getLeaseEndMicros()))) {
             List<Request> batch = takeBatch(hasCapacity() ? LongSets.emptySet() : collectTokensInFlight());
             if (batch.isEmpty()) {
                 break;
@@ -198,7 +209,7 @@ final class CommandQueue implements Proposal.Listener {
 
     /** Transactions that conflict cost about twice as much, so a saturated cluster is faster with fewer and larger ones. */
     private boolean isWorthSecondTransaction() {
-        if (isMultiToken) {
+        if (kind != Kind.SINGLE_TOKEN) {
             return waiting.size() >= MIN_PIPELINED_COMMANDS;
         }
         return waiting.size() >= MIN_AMORTIZED_COMMANDS
@@ -227,34 +238,38 @@ final class CommandQueue implements Proposal.Listener {
         Shards shards = batcher.ring.getShards(
                 batcher.ring.getRange(waiting.element().command.getTokens()[0]));
         long roundTripMicros = batcher.roundTrips.getMinRoundTripMicros(shards);
-        return Math.max(Math.max(MIN_BATCH_MICROS, roundTripMicros), lastWaitMicros / WAIT_PER_BATCH_TIME);
+        long waitMicros = lastWaitMicros + (kind == Kind.CONTENDED_GROUP ? getQueueMicros() : 0);
+        return Math.max(Math.max(MIN_BATCH_MICROS, roundTripMicros), waitMicros / WAIT_PER_BATCH_TIME);
     }
 
     /** Takes requests in arrival order. Those with a bottleneck leave the queue, so that they cannot delay the others. */
     private List<Request> takeBatch(LongSet excludedTokens) {
         BatchBuilder batch =
                 new BatchBuilder(Math.min(waiting.size(), batcher.settings.maxBatchCommands()), getBatchBudgetMicros());
-        LongSet mixableTokens = null;
+
+        boolean mayMix = kind != Kind.CONTENDED_GROUP || isMixing || hasBacklog();
         List<Request> excluded = new ArrayList<>(0);
         while (!waiting.isEmpty() && batch.hasRoomFor(waiting.element())) {
             Request request = waiting.remove();
-            Bottleneck bottleneck =
-                    batcher.capacity.findWriteBottleneck(request.command, request.encoded.length, !hasExecutedLast);
-            if (request.command.getSchemaVersion() < batcher.schemaFence.getAsLong()) {
+            Capacity.Turn turn = hasExecutedLast || request.hasWaited ? Capacity.Turn.GRANTED : Capacity.Turn.LAST;
+            Bottleneck bottleneck = batcher.capacity.findWriteBottleneck(request.command, request.encoded.length, turn);
+            if (request.schemaVersion < batcher.schemaFence.getAsLong()) {
                 releaseClaims(request);
                 request.fail(Failure.STALE_SCHEMA);
             } else if (bottleneck != null) {
-                releaseClaims(request);
+                if (kind == Kind.SINGLE_COMMAND && bottleneck.reason() == Failure.REPLICAS_BUSY) {
+                    request.claimingQueue = this;
+                } else {
+                    releaseClaims(request);
+                }
                 batcher.admission.holdOrRefuse(request, bottleneck);
-            } else if (request.hasAnyToken(excludedTokens)
-                    || (mixableTokens != null
-                            && !request.hasAnyToken(mixableTokens)
-                            && !batch.hasReplicaSetsOf(request))) {
+            } else if (request.hasAnyToken(excludedTokens)) {
+                excluded.add(request);
+            } else if (!mayMix && !batch.hasReplicaSetsOf(request)) {
+                isMixing = true;
                 excluded.add(request);
             } else {
-                if (isMultiToken && mixableTokens == null) {
-                    mixableTokens = collectMixableTokens(request);
-                }
+                request.hasWaited = false;
                 request.leaseBytes();
                 batch.add(request);
             }
@@ -265,15 +280,13 @@ final class CommandQueue implements Proposal.Listener {
         return batch.getRequests();
     }
 
-    /**
-     * The tokens whose commands may share a batch with {@code first} although they need other replica sets. A batch stalls as a whole, so
-     * these are only the commands that would queue behind {@code first} anyway, and only once a transaction for each set is too slow.
-     */
-    private LongSet collectMixableTokens(Request first) {
-        boolean hasBacklog = isWaitLong()
-                || batcher.scheduler.getNowMicros() - first.arrivalMicros
-                        >= batcher.settings.limits().longWaitMicros();
-        return hasBacklog ? ConnectedTokens.collectTokens(first, waiting) : LongSets.emptySet();
+    /** A batch stalls as a whole, so commands that need different replica sets share one only if the queue would otherwise grow. */
+    private boolean hasBacklog() {
+        return isWaitLong() || getQueueMicros() >= batcher.settings.limits().longWaitMicros();
+    }
+
+    private long getQueueMicros() {
+        return batcher.scheduler.getNowMicros() - waiting.element().arrivalMicros;
     }
 
     private static long getMeanGrowthBytes(List<Request> batch, Outcome outcome) {

@@ -6,6 +6,8 @@ import io.rondo.protocol.Limits;
 import io.rondo.protocol.host.Event;
 import io.rondo.protocol.ring.Shards;
 import io.rondo.protocol.runtime.Scheduler;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayDeque;
@@ -19,27 +21,9 @@ import java.util.Queue;
 /**
  * Decides whether a multi-token command runs alone, waits for another, or joins a batch. Transactions that share a token execute one
  * after another. Single commands form many short chains, which advance in parallel. The batches of a queue form one chain,
- * and that pays only if a batch has several commands on the same token. See journal/admission.md.
+ * and that pays only if a batch has several commands on the same token. See journal/preferred-coordinators.md.
  */
 final class ConflictScheduler {
-    /** A command is batched if this many others precede it on one token. */
-    private static final int BATCHED_CHAIN_LENGTH = 4;
-
-    /** The commands in one sample of {@link #meanRepeatCount}, which is about one batch. */
-    private static final int SAMPLE_COMMAND_COUNT = 64;
-
-    /** The repetitions in a sample of pairs among 170 tokens. With more tokens, single commands are faster. */
-    private static final int DENSE_REPEAT_COUNT = 40;
-
-    private static final int DENSE_TOKEN_COUNT = 170;
-
-    /** The repetitions in a sample of pairs among 470 tokens. */
-    private static final int SPARSE_REPEAT_COUNT = 16;
-
-    /** A backlog of this many commands is a burst. */
-    private static final int BURST_COMMAND_COUNT = 32;
-
-    private static final int SMOOTHED_SAMPLE_COUNT = 8;
 
     /** A command may start before an older one whose replica set has more than this multiple of its timeout. */
     private static final int OVERTAKING_TIMEOUT_RATIO = 2;
@@ -56,8 +40,14 @@ final class ConflictScheduler {
     private final Batcher batcher;
     private final Limits limits;
     private final Scheduler scheduler;
-    private final BatchQueues batchQueues;
+    private final ContendedTokens contendedTokens;
+    private final Long2ObjectMap<CommandQueue> queuesByHomeToken = new Long2ObjectOpenHashMap<>();
+
+    private final ContentionDetector detector;
     private final CommandWindow window;
+
+    /** The commands of this iteration. They are examined together, so that the first of a burst know of the last. */
+    private final ArrayDeque<Request> arrivals = new ArrayDeque<>();
 
     /**
      * The commands that have not been examined, because {@code maxBlockedCommands} others are blocked or {@link #window} is full, by their
@@ -71,98 +61,81 @@ final class ConflictScheduler {
     /** The tokens of the commands that run alone. */
     private final LongSet singleClaims = new LongOpenHashSet();
 
-    private final LongSet sampledTokens = new LongOpenHashSet();
-    private int sampledCommandCount;
-
-    /** How many tokens of a sample were repetitions of an earlier one. */
-    private double meanRepeatCount;
-
-    /** One request timeout after the last burst. */
-    private long burstEndMicros;
-
-    private int backlogCommandCount;
-    private int extendedClaimCount;
+    private int unansweredCount;
     private boolean isAdvanceScheduled;
 
     ConflictScheduler(Batcher batcher) {
         this.batcher = batcher;
         this.limits = batcher.settings.limits();
         this.scheduler = batcher.scheduler;
-        this.batchQueues = new BatchQueues(batcher);
+        this.contendedTokens = batcher.contendedTokens;
+        this.detector = new ContentionDetector(contendedTokens);
         this.window = new CommandWindow(batcher, this::examineBacklogs);
     }
 
-    int getWaitingCount() {
-        return backlogCommandCount + batchQueues.getWaitingCount();
+    int getUnansweredCount() {
+        return unansweredCount;
     }
 
-    /** Whether a command on {@code tokens} would join a chain of batches. */
-    boolean isContended(long[] tokens) {
-        return (isDense() || extendedClaimCount > 0) && shouldBatch(tokens);
+    /** Counts {@code request} until {@link #onAnswered}. */
+    void onAccepted(Request request) {
+        unansweredCount++;
+        detector.addRequest(request);
+    }
+
+    void onAnswered(Request request) {
+        unansweredCount--;
+        detector.removeRequest(request);
     }
 
     void addRequest(Request request) {
-        sampleTokens(request.command.getTokens());
-        if (shouldBatch(request.command.getTokens())) {
+        arrivals.add(request);
+        scheduleAdvance();
+    }
+
+    private void examineArrival(Request request) {
+        if (request.senderHomeToken != Request.NO_HOME_TOKEN
+                || contendedTokens.containsAny(request.command.getTokens())) {
             batchRequest(request);
-        } else {
-            Shards shards = findSlowestShards(request.command.getTokens());
-            if (!tryDispatchRequest(request, shards, backlogs.isEmpty())) {
-                backlogs.computeIfAbsent(shards, _ -> new Backlog(shards, new ArrayDeque<>()))
-                        .requests()
-                        .add(request);
-                if (++backlogCommandCount >= BURST_COMMAND_COUNT) {
-                    burstEndMicros = scheduler.getNowMicros() + batcher.settings.requestTimeoutMicros();
-                }
-                scheduleAdvance();
-            }
+            return;
+        }
+        Shards shards = findSlowestShards(request.command.getTokens());
+        if (!tryDispatchRequest(request, shards, backlogs.isEmpty())) {
+            backlogs.computeIfAbsent(shards, _ -> new Backlog(shards, new ArrayDeque<>()))
+                    .requests()
+                    .add(request);
         }
     }
 
-    /** Called when {@code request} leaves {@code queue}. */
-    void releaseClaims(Request request, CommandQueue queue) {
-        if (batchQueues.containsQueue(queue)) {
-            batchQueues.releaseClaims(request.command.getTokens());
-        } else {
-            window.removeRequest(request);
-            for (long token : request.command.getTokens()) {
-                singleClaims.remove(token);
-            }
+    void removeQueue(long homeToken, CommandQueue queue) {
+        queuesByHomeToken.remove(homeToken, queue);
+    }
+
+    /** Called when {@code request}, which was started alone, leaves its queue. */
+    void releaseClaims(Request request) {
+        window.removeRequest(request);
+        for (long token : request.command.getTokens()) {
+            singleClaims.remove(token);
         }
         if (!(blocked.isEmpty() && backlogs.isEmpty())) {
             scheduleAdvance();
         }
     }
 
-    /** Keeps batching the commands on {@code tokens} if the chain probably continues through other coordinators. */
-    void onExecuted(long[] tokens, long waitMicros) {
-        if (waitMicros >= limits.longWaitMicros()
-                && !isSparseBurst(tokens)
-                && (isLightlyLoaded() || waitMicros >= batcher.getLongWaitMicros(getShards(tokens[0])))) {
-            extendClaims(tokens, batcher.settings.requestTimeoutMicros());
-        } else if (isDense()) {
-            extendClaims(tokens, 2 * batcher.settings.minRetryMicros());
+    /** Detects a chain through other coordinators. Each of its links takes about as long as a commit. */
+    void onExecutedAlone(long[] tokens, long commitMicros, long waitMicros) {
+        if (waitMicros >= Math.max(batcher.settings.minRetryMicros(), ContentionDetector.CHAIN_LENGTH * commitMicros)) {
+            for (long token : tokens) {
+                contendedTokens.markToken(token);
+            }
         }
     }
 
-    private void extendClaims(long[] tokens, long durationMicros) {
-        extendedClaimCount++;
-        batchQueues.addClaims(tokens);
-        scheduler.schedule(durationMicros, () -> {
-            extendedClaimCount--;
-            batchQueues.releaseClaims(tokens);
-        });
-    }
-
-    private Shards getShards(long token) {
-        return batcher.ring.getShards(batcher.ring.getRange(token));
-    }
-
     private Shards findSlowestShards(long[] tokens) {
-        Shards slowestShards = getShards(tokens[0]);
+        Shards slowestShards = batcher.getShards(tokens[0]);
         long maxTimeoutMicros = 0;
         for (long token : tokens) {
-            Shards shards = getShards(token);
+            Shards shards = batcher.getShards(token);
             long timeoutMicros = batcher.roundTrips.getTimeoutMicros(shards);
             if (timeoutMicros > maxTimeoutMicros) {
                 slowestShards = shards;
@@ -193,7 +166,7 @@ final class ConflictScheduler {
                 continue;
             }
             backlog.requests().remove();
-            backlogCommandCount--;
+
             if (backlog.requests().isEmpty()) {
                 backlogs.remove(backlog.shards());
             } else {
@@ -202,11 +175,12 @@ final class ConflictScheduler {
         }
     }
 
-    /** Returns whether {@code request} was batched, blocked or started. The last two require {@code mayStart}. */
+    /** Returns whether {@code request} was refused, batched, blocked or started. The last two require {@code mayStart}. */
     private boolean tryDispatchRequest(Request request, Shards shards, boolean mayStart) {
         long[] tokens = request.command.getTokens();
-        // The queue refuses a request whose deadline has passed.
-        if (scheduler.getNowMicros() >= request.deadlineMicros || shouldBatch(tokens)) {
+        if (scheduler.getNowMicros() >= request.deadlineMicros) {
+            request.refuse();
+        } else if (contendedTokens.containsAny(tokens)) {
             batchRequest(request);
         } else if (!mayStart || isBlockedLimitReached(shards) || !window.tryMakeRoom(shards)) {
             return false;
@@ -229,16 +203,26 @@ final class ConflictScheduler {
         batcher.observer.countEvent(Event.COMMAND_BLOCKED);
         Scheduler.Timer timer = scheduler.schedule(batcher.getLongWaitMicros(shards), () -> {
             blocked.remove(request);
-            batchRequest(request);
-            examineBacklogs();
+            for (long token : request.command.getTokens()) {
+                if (singleClaims.contains(token)) {
+                    contendedTokens.markToken(token);
+                }
+            }
+            addRequest(request);
         });
         blocked.put(request, new BlockedCommand(shards, timer));
     }
 
     private void startUnblockedRequests() {
         isAdvanceScheduled = false;
+        while (!arrivals.isEmpty()) {
+            examineArrival(arrivals.remove());
+        }
         for (Request request : List.copyOf(blocked.keySet())) {
-            if (!isClaimed(request.command.getTokens())) {
+            if (contendedTokens.containsAny(request.command.getTokens())) {
+                requireNonNull(blocked.remove(request)).timer().cancel();
+                batchRequest(request);
+            } else if (!isClaimed(request.command.getTokens())) {
                 BlockedCommand command = requireNonNull(blocked.remove(request));
                 command.timer().cancel();
                 startAlone(request, command.shards());
@@ -252,100 +236,24 @@ final class ConflictScheduler {
             singleClaims.add(token);
         }
         window.addRequest(request, shards);
-        new CommandQueue(batcher, 0, true).addRequest(request);
+        new CommandQueue(batcher, 0, CommandQueue.Kind.SINGLE_COMMAND).addRequest(request);
     }
 
+    /** A command is forwarded again only to a lower home token, so it cannot circulate. */
     private void batchRequest(Request request) {
-        batcher.observer.countEvent(Event.COMMAND_BATCHED);
-        batchQueues.addRequest(request, findSlowestShards(request.command.getTokens()));
-    }
-
-    /** Waiting for a batch would not help, because the next one follows it. */
-    private boolean shouldBatch(long[] tokens) {
-        if (isSparseBurst(tokens)) {
-            return hasLongChain(tokens);
+        long homeToken = contendedTokens.mergeGroups(request.command.getTokens(), request.senderHomeToken);
+        if (homeToken >= request.senderHomeToken || !batcher.getForwarder().tryForward(request, homeToken)) {
+            batcher.observer.countEvent(Event.COMMAND_BATCHED);
+            queuesByHomeToken
+                    .computeIfAbsent(
+                            homeToken, _ -> new CommandQueue(batcher, homeToken, CommandQueue.Kind.CONTENDED_GROUP))
+                    .addRequest(request);
         }
-        for (long token : tokens) {
-            if (batchQueues.isClaimed(token)
-                    || (singleClaims.contains(token)
-                            && (isDense() || 1 + countBlocked(token) >= BATCHED_CHAIN_LENGTH))) {
-                return true;
-            }
-        }
-        return shouldBatchEarly(tokens);
-    }
-
-    /**
-     * Whether a recent burst has few conflicts. Each batched command would then claim another token, until the batches had all
-     * tokens and formed one chain through all coordinators. That chain is still faster than single commands on long links and slow
-     * disks, so those are excluded. See journal/bugs/K9-burst-of-trades.md.
-     */
-    private boolean isSparseBurst(long[] tokens) {
-        return meanRepeatCount < SPARSE_REPEAT_COUNT
-                && scheduler.getNowMicros() < burstEndMicros
-                && getMinCommitMicros(getShards(tokens[0])) < batcher.settings.minRetryMicros();
-    }
-
-    /** The duration of a commit without queueing. */
-    private long getMinCommitMicros(Shards shards) {
-        return batcher.roundTrips.getMinMajorityRoundTripMicros(shards) + batcher.coordinator.outbox.getMinSyncMicros();
-    }
-
-    private boolean hasLongChain(long[] tokens) {
-        for (long token : tokens) {
-            int claimCount = batchQueues.getClaimCount(token) + (singleClaims.contains(token) ? 1 : 0);
-            if (claimCount > 0 && claimCount + countBlocked(token) >= BATCHED_CHAIN_LENGTH) {
-                return true;
-            }
-        }
-        return false;
-    }
-
-    /**
-     * On slow replicas, a chain of single commands outlasts its requests before a long wait reveals it. So under a light load, a
-     * command takes an unused queue, where it starts at once and collects the later ones, or is batched at its first conflict.
-     */
-    private boolean shouldBatchEarly(long[] tokens) {
-        return isLightlyLoaded()
-                && batcher.roundTrips.getTimeoutMicros(getShards(tokens[0])) >= limits.longWaitMicros()
-                && (batchQueues.hasUnusedQueue() || isClaimed(tokens));
-    }
-
-    /** With more tokens, or after a burst, waits show a busy cluster, and the batches of all those tokens would form one chain. */
-    private boolean isLightlyLoaded() {
-        return singleClaims.size() + batchQueues.getClaimedTokenCount() < DENSE_TOKEN_COUNT
-                && scheduler.getNowMicros() >= burstEndMicros;
-    }
-
-    /** Whether recent commands have so few tokens that most of a batch would repeat a token. */
-    private boolean isDense() {
-        return meanRepeatCount >= DENSE_REPEAT_COUNT;
-    }
-
-    private void sampleTokens(long[] tokens) {
-        for (long token : tokens) {
-            meanRepeatCount += sampledTokens.add(token) ? 0 : 1.0 / SMOOTHED_SAMPLE_COUNT;
-        }
-        if (++sampledCommandCount == SAMPLE_COMMAND_COUNT) {
-            sampledCommandCount = 0;
-            sampledTokens.clear();
-            meanRepeatCount -= meanRepeatCount / SMOOTHED_SAMPLE_COUNT;
-        }
-    }
-
-    private int countBlocked(long token) {
-        int count = 0;
-        for (Request request : blocked.keySet()) {
-            for (long other : request.command.getTokens()) {
-                count += other == token ? 1 : 0;
-            }
-        }
-        return count;
     }
 
     private boolean isClaimed(long[] tokens) {
         for (long token : tokens) {
-            if (singleClaims.contains(token) || batchQueues.isClaimed(token)) {
+            if (singleClaims.contains(token)) {
                 return true;
             }
         }

@@ -10,6 +10,8 @@ import io.rondo.protocol.runtime.Outbox;
 import io.rondo.protocol.runtime.Retransmitter;
 import io.rondo.protocol.txn.Definition;
 import io.rondo.protocol.txn.Timestamp;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -30,6 +32,7 @@ final class DurabilityWait {
     private List<byte[]> heldResults = List.of();
 
     private Message.@Nullable ForTransaction decision;
+    private int attemptCount;
 
     DurabilityWait(Outbox outbox, Definition definition, Shards[] shards, List<Request> batch) {
         this.outbox = outbox;
@@ -90,17 +93,29 @@ final class DurabilityWait {
         consumer.accept(releasedRequests, releasedResults);
     }
 
-    /** Replicas acknowledge an outcome by themselves, and an invalidation only in answer to a fetch. */
+    /**
+     * Replicas acknowledge an outcome by themselves, and an invalidation only in answer to a fetch. A request needs one of its tokens,
+     * so each attempt fetches another one, and requests share it where they can.
+     */
     private void requestConfirmations() {
-        for (int index = 0; decision instanceof Invalidate && index < shards.length; index++) {
-            long token = definition.tokens()[index];
-            if (!isStored(token)) {
+        if (!(decision instanceof Invalidate)) {
+            return;
+        }
+        LongSet fetchedTokens = new LongOpenHashSet();
+        for (Request request : heldRequests) {
+            long[] tokens = request.command.getTokens();
+            long token = tokens[attemptCount % tokens.length];
+            if ((attemptCount > 0 || !request.hasAnyToken(fetchedTokens))
+                    && !isStored(token)
+                    && fetchedTokens.add(token)) {
+                int index = definition.indexOf(token);
                 outbox.sendToVoters(
                         shards[index],
                         shards[index].getFullMask() & ~stored.getMask(index),
                         new Fetch(token, List.of(definition.id()), Timestamp.ZERO, Timestamp.ZERO));
             }
         }
+        attemptCount++;
     }
 
     private boolean isStored(long token) {

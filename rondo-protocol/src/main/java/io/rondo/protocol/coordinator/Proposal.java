@@ -292,7 +292,7 @@ final class Proposal {
     private long getSchemaVersion() {
         long schemaVersion = Command.ANY_SCHEMA_VERSION;
         for (int index = 0; index < batch.size(); index++) {
-            schemaVersion = Math.min(schemaVersion, batch.get(index).command.getSchemaVersion());
+            schemaVersion = Math.min(schemaVersion, batch.get(index).schemaVersion);
         }
         return schemaVersion;
     }

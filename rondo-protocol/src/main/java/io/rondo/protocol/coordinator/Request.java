@@ -1,6 +1,7 @@
 package io.rondo.protocol.coordinator;
 
 import io.rondo.protocol.admission.Bottleneck;
+import io.rondo.protocol.admission.Capacity;
 import io.rondo.protocol.admission.Waiter;
 import io.rondo.protocol.api.Callback;
 import io.rondo.protocol.api.Command;
@@ -15,21 +16,46 @@ import org.jspecify.annotations.Nullable;
 
 /** A client command, from its admission until its transaction ends. */
 final class Request implements Waiter {
+    static final long NO_HOME_TOKEN = Long.MAX_VALUE;
+
     final Command command;
+    /** A decoded command lacks its {@link Command#getSchemaVersion}. */
+    final long schemaVersion;
+    /** The home token for which another engine has forwarded the command, or {@link #NO_HOME_TOKEN}. */
+    final long senderHomeToken;
+
     final byte[] encoded;
     final Callback<byte[]> callback;
     final long arrivalMicros;
     final long deadlineMicros;
     boolean isRetry;
     boolean isAnswered;
+    /** Whether its turn has come in the queue of a bottleneck, and it has not been proposed since. */
+    boolean hasWaited;
+    /** The queue that keeps the claims on the tokens while this request waits for a window. */
+    @Nullable
+    CommandQueue claimingQueue;
+
+    boolean mayForward = true;
+    /** Whether another coordinator may run the command too, so that no failure is definite. */
+    boolean mayHaveRun;
+
     private final Batcher batcher;
     private Set<Shards> replicaSets = Set.of();
     private int replicaSetEpoch;
     private Scheduler.Timer byteLease = Scheduler.Timer.NONE;
 
-    Request(Batcher batcher, Command command, long deadlineMicros, Callback<byte[]> callback) {
+    Request(
+            Batcher batcher,
+            Command command,
+            long schemaVersion,
+            long senderHomeToken,
+            long deadlineMicros,
+            Callback<byte[]> callback) {
         this.batcher = batcher;
         this.command = command;
+        this.schemaVersion = schemaVersion;
+        this.senderHomeToken = senderHomeToken;
         this.encoded = command.encode();
         this.callback = callback;
         this.arrivalMicros = batcher.scheduler.getNowMicros();
@@ -55,18 +81,39 @@ final class Request implements Waiter {
 
     @Override
     public @Nullable Bottleneck findBottleneck() {
-        return batcher.capacity.findWriteBottleneck(command, encoded.length, true);
+        return batcher.capacity.findWriteBottleneck(command, encoded.length, Capacity.Turn.FIRST);
     }
 
     @Override
     public void resume() {
-        batcher.enqueueRequest(this);
+        CommandQueue queue = claimingQueue;
+        claimingQueue = null;
+        hasWaited = true;
+        if (queue == null) {
+            batcher.enqueueRequest(this);
+        } else {
+            queue.addRequest(this);
+        }
     }
 
     @Override
     public void fail(Failure failure) {
+        if (claimingQueue != null) {
+            claimingQueue.releaseClaims(this);
+        }
         markAnswered();
-        batcher.observer.failRequest(callback, failure);
+        Failure reportedFailure = mayHaveRun ? Failure.TIMEOUT : failure;
+        if (senderHomeToken == NO_HOME_TOKEN) {
+            batcher.observer.failRequest(callback, reportedFailure);
+        } else {
+            callback.onFailure(reportedFailure); // The sender counts it, unless its own attempt succeeds.
+        }
+    }
+
+    /** Fails a request that has not started. Other transactions are the reason, unless a bottleneck has kept those from finishing. */
+    void refuse() {
+        Bottleneck bottleneck = findBottleneck();
+        fail(bottleneck == null ? Failure.CONTENTION : bottleneck.reason());
     }
 
     void succeed(byte[] result) {
@@ -118,7 +165,7 @@ final class Request implements Waiter {
 
     private void markAnswered() {
         isAnswered = true;
-        batcher.onAnswered();
+        batcher.onAnswered(this);
         releaseBytes();
     }
 }

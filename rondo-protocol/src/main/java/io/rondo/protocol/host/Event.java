@@ -14,6 +14,8 @@ public enum Event {
     COMMAND_BLOCKED,
     /** A multi-token command joined the batches of contended commands. */
     COMMAND_BATCHED,
+    /** A contended command was sent to its preferred coordinator. */
+    COMMAND_FORWARDED,
     /** A request began to wait for capacity. */
     REQUEST_HELD,
     /** A held request tried to start again. */
@@ -22,8 +24,8 @@ public enum Event {
     REQUEST_EXPIRED,
     /** A request was refused at once, because of a standing queue for its replicas. */
     REQUEST_SHED,
-    /** A replica that sheds requests told another coordinator to hold its own. */
-    BACKOFF_SENT,
+    /** A replica that sheds requests granted no credit to another coordinator. */
+    CREDIT_DENIED,
     REQUEST_UNAVAILABLE,
     REQUEST_OVERLOADED,
     REQUEST_TIMED_OUT,

@@ -19,12 +19,17 @@ public final class LargeRowTokens {
         }
     }
 
-    public boolean containsAny(long[] candidates) {
+    /** Returns those of {@code candidates} that have large rows. */
+    public long[] selectTokens(long[] candidates) {
         if (isEmpty) {
-            return false;
+            return new long[0];
         }
         synchronized (this) {
-            return Arrays.stream(candidates).anyMatch(tokens::contains);
+            return Arrays.stream(candidates).filter(tokens::contains).toArray();
         }
+    }
+
+    public boolean containsAny(long[] candidates) {
+        return !isEmpty && selectTokens(candidates).length > 0;
     }
 }

@@ -13,7 +13,8 @@ public sealed interface Message permits Message.ForTokens, Message.ForRange, Mes
     }
 
     /** Goes to each event loop that owns one of the tokens. */
-    sealed interface ForTokens extends Message permits ForTransaction, DelegatedRead, Fetch, ForwardedRead, Probe {
+    sealed interface ForTokens extends Message
+            permits ForTransaction, DelegatedRead, Fetch, ForwardedCommands, ForwardedRead, Probe {
         long[] tokens();
     }
 
@@ -63,6 +64,7 @@ public sealed interface Message permits Message.ForTokens, Message.ForRange, Mes
                     BarrierReply,
                     CatchUpChunk,
                     CatchUpRefusal,
+                    CommandResults,
                     CommandRows,
                     ForwardedResult,
                     HealthReport,

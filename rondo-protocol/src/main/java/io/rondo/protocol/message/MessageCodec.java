@@ -70,7 +70,9 @@ public final class MessageCodec {
             new Type(FilteredScrub.class, FilteredScrub::readFrom),
             new Type(Survey.class, Survey::readFrom),
             new Type(SurveyReply.class, SurveyReply::readFrom),
-            new Type(SurveyReport.class, SurveyReport::readFrom));
+            new Type(SurveyReport.class, SurveyReport::readFrom),
+            new Type(ForwardedCommands.class, ForwardedCommands::readFrom),
+            new Type(CommandResults.class, CommandResults::readFrom));
 
     private static final ClassValue<Integer> TYPE_INDEXES = new ClassValue<>() {
         @Override

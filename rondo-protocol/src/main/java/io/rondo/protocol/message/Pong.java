@@ -3,15 +3,29 @@ package io.rondo.protocol.message;
 import io.rondo.protocol.bytes.ByteReader;
 import io.rondo.protocol.bytes.ByteWriter;
 
-/** The answer to {@link Ping}. It waits for any sync in progress, as a vote would. */
-public record Pong(long sentMicros) implements Message.Reply {
+/**
+ * The answer to {@link Ping}. It waits for any sync in progress, as a vote would.
+ *
+ * @param credit the requests that the receiver may have queued at the sender, or {@link #UNLIMITED_CREDIT}
+ * @param queueMicros the recent queueing delay of the sender
+ */
+public record Pong(long sentMicros, int credit, long queueMicros) implements Message.Reply {
+    /** The credit of release 0.6.0, whose pongs have only {@code sentMicros}. Its complement marks the longer form. */
+    public static final int UNLIMITED_CREDIT = Integer.MAX_VALUE;
 
     @Override
     public void writeTo(ByteWriter buffer) {
-        buffer.writeLong(sentMicros);
+        if (credit == UNLIMITED_CREDIT) {
+            buffer.writeLong(sentMicros);
+        } else {
+            buffer.writeLong(~sentMicros).writeVarint(credit).writeVarint(queueMicros);
+        }
     }
 
     static Pong readFrom(ByteReader buffer) {
-        return new Pong(buffer.readLong());
+        long field = buffer.readLong();
+        return field >= 0
+                ? new Pong(field, UNLIMITED_CREDIT, 0)
+                : new Pong(~field, buffer.readVarint(), buffer.readVarlong());
     }
 }

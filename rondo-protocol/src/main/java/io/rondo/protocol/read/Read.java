@@ -1,6 +1,7 @@
 package io.rondo.protocol.read;
 
 import io.rondo.protocol.admission.Bottleneck;
+import io.rondo.protocol.admission.Capacity;
 import io.rondo.protocol.admission.Waiter;
 import io.rondo.protocol.api.BoundedQuery;
 import io.rondo.protocol.api.Callback;
@@ -19,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One attempt of a read: its admission, its deadline, and the choice of the replicas to ask. */
 abstract sealed class Read implements Cancellation, Waiter permits LocalRead, RemoteRead, RemoteSnapshotRead {
+    /** A replica that is not suspected gets this many round trips of the next one to respond. */
+    private static final int HEDGE_WAIT_IN_ROUND_TRIPS = 8;
+
     final Reader reader;
     final long id;
     final List<Span> spans;
@@ -82,23 +86,22 @@ abstract sealed class Read implements Cancellation, Waiter permits LocalRead, Re
     /** Starts the read, or queues it until {@code requestDeadlineMicros} at the latest. */
     void startOrQueue(long requestDeadlineMicros) {
         deadlineMicros = reader.settings.limits().clampDeadline(requestDeadlineMicros, arrivalMicros);
-        resume();
+        Bottleneck bottleneck = reader.capacity.findReadBottleneck(probe.firstToken(), shards, Capacity.Turn.LAST);
+        if (bottleneck == null) {
+            resume();
+        } else {
+            reader.admission.holdOrRefuse(this, bottleneck);
+        }
     }
 
     @Override
     public @Nullable Bottleneck findBottleneck() {
-        return reader.capacity.findReadBottleneck(probe.firstToken(), shards);
+        return reader.capacity.findReadBottleneck(probe.firstToken(), shards, Capacity.Turn.FIRST);
     }
 
     @Override
     public void resume() {
-        if (isFinished) {
-            return;
-        }
-        Bottleneck bottleneck = findBottleneck();
-        if (bottleneck != null) {
-            reader.admission.holdOrRefuse(this, bottleneck);
-        } else {
+        if (!isFinished) {
             retry.schedule(reader.roundTrips.getTimeoutMicros(shards));
             startAttempt();
         }
@@ -138,7 +141,8 @@ abstract sealed class Read implements Cancellation, Waiter permits LocalRead, Re
 
     /** Asks one more replica, unless that would add to an overload. */
     void hedgeRequest() {
-        if (askedMask != shards.getFullMask() && findBottleneck() == null) {
+        if (askedMask != shards.getFullMask()
+                && reader.capacity.findReadBottleneck(probe.firstToken(), shards, Capacity.Turn.LAST) == null) {
             reader.observer.countEvent(Event.READ_HEDGED);
             askNearestReplica();
         }
@@ -174,13 +178,19 @@ abstract sealed class Read implements Cancellation, Waiter permits LocalRead, Re
             retry.schedule(reader.roundTrips.getTimeoutMicros(shards));
             if (!hasQuorum()) {
                 retry.resend(shards.getNodeIds(askedMask & ~repliedMask), createRequest());
-                // In a saturated cluster the next replica has a queue too, which the request would lengthen.
-                if (reader.scheduler.getNowMicros() - arrivalMicros
-                        >= reader.failureDetector.getExplainedSilenceMicros()) {
+                if (isHedgeUseful()) {
                     hedgeRequest();
                 }
             }
         }
+    }
+
+    /** In a saturated cluster the next replica has a queue too, which the request would lengthen. */
+    private boolean isHedgeUseful() {
+        long waitMicros = reader.scheduler.getNowMicros() - arrivalMicros;
+        return waitMicros >= reader.failureDetector.getExplainedSilenceMicros()
+                && ((askedMask & ~repliedMask & ~reader.failureDetector.getLiveMask(shards)) != 0
+                        || reader.roundTrips.isAnyWithin(shards, ~askedMask, waitMicros / HEDGE_WAIT_IN_ROUND_TRIPS));
     }
 
     private void finish() {

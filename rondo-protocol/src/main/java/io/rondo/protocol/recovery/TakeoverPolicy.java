@@ -57,8 +57,9 @@ public final class TakeoverPolicy {
                         && ageMicros >= TIMEOUTS_BEFORE_PREEMPTING_LAGGING * timeoutMicros);
         int candidates = failureDetector.getLiveMask(shards) & ~shards.getBit(id.getNodeId());
         int rank = Integer.bitCount(candidates & (shards.getBit(self.getNodeId()) - 1));
-        long queueMicros =
-                ageMicros < settings.requestTimeoutMicros() ? failureDetector.getExplainedSilenceMicros() : 0;
+        long queueMicros = ageMicros < settings.requestTimeoutMicros()
+                ? failureDetector.getExplainedSilenceMicros(id.getNodeId())
+                : 0;
         return queueMicros + timeoutMicros * (rank + (isOverdue ? 0 : TIMEOUTS_BEFORE_PREEMPTING));
     }
 }

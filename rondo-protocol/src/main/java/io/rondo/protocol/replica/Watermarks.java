@@ -11,6 +11,7 @@ import io.rondo.protocol.ring.Ring;
 import io.rondo.protocol.ring.Shards;
 import io.rondo.protocol.runtime.Address;
 import io.rondo.protocol.runtime.FailureDetector;
+import io.rondo.protocol.runtime.FlowControl;
 import io.rondo.protocol.runtime.Identity;
 import io.rondo.protocol.runtime.Outbox;
 import io.rondo.protocol.runtime.Scheduler;
@@ -50,6 +51,7 @@ public final class Watermarks {
     private final Ring ring;
     private final Scheduler scheduler;
     private final FailureDetector failureDetector;
+    private final FlowControl flowControl;
     private final Outbox outbox;
     private final Observer observer;
     private final ReplicaState state;
@@ -64,6 +66,7 @@ public final class Watermarks {
             Ring ring,
             Scheduler scheduler,
             FailureDetector failureDetector,
+            FlowControl flowControl,
             Outbox outbox,
             Observer observer,
             ReplicaState state) {
@@ -72,6 +75,7 @@ public final class Watermarks {
         this.ring = ring;
         this.scheduler = scheduler;
         this.failureDetector = failureDetector;
+        this.flowControl = flowControl;
         this.outbox = outbox;
         this.observer = observer;
         this.state = state;
@@ -136,7 +140,9 @@ public final class Watermarks {
         }
     }
 
-    /** Reminds replicas that are behind the watermark, so that they catch up on an idle range too, and evict meanwhile. */
+    /** Reminds replicas that are behind the watermark, so that they catch up on an idle range too, and evict meanwhile.
+     * One that may not have read the last reminder gets none.
+     */
     public void resendProgressIfDue(RangeState range, long nowMicros) {
         if (nowMicros < nextResendMicros[range.getIndex()]) {
             return;
@@ -154,7 +160,11 @@ public final class Watermarks {
         Shards shards = ring.getShards(range.getIndex());
         int behindMask =
                 getMask(shards, nodeId -> !reports.progress.getComplete(nodeId).covers(range.getWatermark()));
-        int receiverMask = behindMask == 0 ? 0 : behindMask & failureDetector.getLiveMask(shards);
+        int receiverMask = behindMask == 0
+                ? 0
+                : behindMask
+                        & failureDetector.getLiveMask(shards)
+                        & ~flowControl.getQueueingMask(shards, settings.barrierIntervalMicros());
         if (receiverMask != 0) {
             outbox.sendToVoters(shards, receiverMask, createProgress(range, true));
             // The watermark may just have passed this replica too.

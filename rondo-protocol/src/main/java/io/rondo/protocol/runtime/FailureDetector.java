@@ -24,11 +24,13 @@ public final class FailureDetector {
     private final Peers peers;
     private final long maxTimeoutMicros;
     private final Int2ObjectMap<Absence> absencesByNodeId = new Int2ObjectOpenHashMap<>();
+    private final long targetDelayMicros;
 
     public FailureDetector(Identity self, Settings settings, Scheduler scheduler, Peers peers) {
         this.self = self;
         this.scheduler = scheduler;
         this.peers = peers;
+        this.targetDelayMicros = settings.limits().targetDelayMicros();
         this.maxTimeoutMicros = settings.getMaxTimeoutMicros();
     }
 
@@ -69,6 +71,18 @@ public final class FailureDetector {
      */
     public long getExplainedSilenceMicros() {
         return Math.min(maxTimeoutMicros, SILENCE_IN_QUEUE_DELAYS * peers.getQueueDelayMicros());
+    }
+
+    /** The same, or more if {@code nodeId} has reported a queue. One above the target delay is a fault, and explains no more. */
+    public long getExplainedSilenceMicros(int nodeId) {
+        return Math.max(
+                getExplainedSilenceMicros(),
+                Math.min(targetDelayMicros, SILENCE_IN_QUEUE_DELAYS * peers.getReportedQueueMicros(nodeId)));
+    }
+
+    /** Whether {@code nodeId} is suspected, and has been silent for longer than queues explain. */
+    public boolean isSilentBeyondQueueDelay(int nodeId, long minSilenceMicros) {
+        return isSilent(nodeId, Math.max(minSilenceMicros, getExplainedSilenceMicros(nodeId)));
     }
 
     /** The voters that are not suspected. */

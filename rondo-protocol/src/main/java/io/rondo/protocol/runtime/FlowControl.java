@@ -5,12 +5,10 @@ import io.rondo.protocol.ring.Shards;
 /** Tells from the {@link RequestWindow} of each peer which requests may still be queued there. See journal/overload.md. */
 public final class FlowControl {
     private final Identity self;
-    private final Scheduler scheduler;
     private final Peers peers;
 
-    public FlowControl(Identity self, Scheduler scheduler, Peers peers) {
+    public FlowControl(Identity self, Peers peers) {
         this.self = self;
-        this.scheduler = scheduler;
         this.peers = peers;
     }
 
@@ -19,12 +17,10 @@ public final class FlowControl {
      * peers' queues and keep those full. Unlike suspicion, this holds while old responses still arrive.
      */
     public boolean isCongested(Shards shards) {
-        long nowMicros = scheduler.getNowMicros();
         int mask = shards.getFullMask();
-        boolean isReplica = shards.getBit(self.getNodeId()) != 0;
         for (int index = 0; index < shards.voters().size(); index++) {
             Peer peer = peers.findPeer(shards.voters().get(index));
-            if (peer != null && peer.window.isFull(nowMicros, isReplica)) {
+            if (peer != null && peer.window.isFull()) {
                 mask &= ~(1 << index);
             }
         }
@@ -44,6 +40,15 @@ public final class FlowControl {
         int mask = 0;
         for (int index = 0; index < shards.voters().size(); index++) {
             mask |= hasProcessed(shards.voters().get(index), sentMicros) ? 1 << index : 0;
+        }
+        return mask;
+    }
+
+    /** The voters that have recently reported a queueing delay above {@code delayMicros}. */
+    public int getQueueingMask(Shards shards, long delayMicros) {
+        int mask = 0;
+        for (int index = 0; index < shards.voters().size(); index++) {
+            mask |= peers.getReportedQueueMicros(shards.voters().get(index)) > delayMicros ? 1 << index : 0;
         }
         return mask;
     }

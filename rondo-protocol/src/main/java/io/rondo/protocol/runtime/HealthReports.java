@@ -93,6 +93,11 @@ public final class HealthReports {
         return peer == null ? null : peer.findReport(scheduler.getNowMicros());
     }
 
+    /** Whether the node admits every client request, as far as the host reports its load. */
+    public boolean isServing() {
+        return !hasLoad || load.isServing();
+    }
+
     void setLoad(ClientLoad newLoad) {
         load = newLoad;
         hasLoad = true;
@@ -137,7 +142,7 @@ public final class HealthReports {
         return ownShards;
     }
 
-    NodeSet getOtherReplicas() {
+    public NodeSet getOtherReplicas() {
         updateReplicas();
         return otherReplicas;
     }

@@ -18,6 +18,12 @@ final class Peer {
     long lastPingMicros;
     long nextPingMicros;
     long lastAnsweredPingMicros = Long.MIN_VALUE;
+    /** The queueing delay in the last pong, or an assumed one before the first. */
+    long queueMicros;
+
+    /** Whether the last pong has doubled the window, so that another one would probably raise it too. */
+    boolean mayGrow = true;
+
     int incarnation;
 
     @Nullable

@@ -2,14 +2,18 @@ package io.rondo.protocol.runtime;
 
 import io.rondo.protocol.Settings;
 import io.rondo.protocol.host.Network;
-import io.rondo.protocol.message.Backoff;
+import io.rondo.protocol.message.Accepted;
+import io.rondo.protocol.message.CommandResults;
+import io.rondo.protocol.message.ForwardedResult;
+import io.rondo.protocol.message.Message;
 import io.rondo.protocol.message.Ping;
 import io.rondo.protocol.message.Pong;
+import io.rondo.protocol.message.ProbeReply;
+import io.rondo.protocol.message.Vote;
 import io.rondo.protocol.txn.Notice;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.IntPredicate;
-import java.util.function.IntSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -20,23 +24,18 @@ import org.jspecify.annotations.Nullable;
 public final class Peers {
     static final int PING_INTERVAL_IN_TIMEOUTS = 2;
 
+    /** The pings of many engines would otherwise keep a slow peer saturated. */
+    private static final int PING_INTERVAL_IN_QUEUE_DELAYS = 4;
+
     private final Address self;
     private final Settings settings;
     private final Scheduler scheduler;
     private final Network network;
     private final IntPredicate isRingMember;
-    private final IntSupplier memberCount;
     private final QueueDelay queueDelay;
     private @Nullable Peer[] peersByNodeId = {};
 
-    public Peers(
-            Address self,
-            Settings settings,
-            Scheduler scheduler,
-            Network network,
-            IntPredicate isRingMember,
-            IntSupplier memberCount) {
-        this.memberCount = memberCount;
+    public Peers(Address self, Settings settings, Scheduler scheduler, Network network, IntPredicate isRingMember) {
         this.self = self;
         this.settings = settings;
         this.scheduler = scheduler;
@@ -50,22 +49,39 @@ public final class Peers {
             Peer peer = getPeer(nodeId);
             long nowMicros = scheduler.getNowMicros();
             peer.unansweredSinceMicros = Math.min(peer.unansweredSinceMicros, nowMicros);
-            if (peer.window.addRequest()) {
+            peer.window.addRequest();
+            if (peer.window.isFull() && peer.mayGrow) {
+                peer.mayGrow = false;
                 peer.nextPingMicros = nowMicros;
             }
             pingIfDue(peer, nowMicros);
         }
     }
 
-    public void onReply(int nodeId) {
-        getPeer(nodeId).unansweredSinceMicros = Peer.NEVER;
+    /** Returns whether {@code reply} has opened a full window. */
+    public boolean onReply(int nodeId, Message.Reply reply) {
+        Peer peer = getPeer(nodeId);
+        peer.unansweredSinceMicros = Peer.NEVER;
+        boolean wasFull = peer.window.isFull();
+        if (reply instanceof Vote
+                || reply instanceof ProbeReply
+                || reply instanceof ForwardedResult
+                || reply instanceof CommandResults
+                || reply instanceof Accepted) {
+            peer.window.acknowledgeRequest();
+        }
+        return wasFull && !peer.window.isFull();
     }
 
     public void onPong(int nodeId, Pong pong) {
         Peer peer = getPeer(nodeId);
         long nowMicros = scheduler.getNowMicros();
-        peer.window.acknowledgePing(pong.sentMicros(), nowMicros);
+        peer.window.acknowledgePing(pong.sentMicros());
         peer.roundTrip.addSample(pong.sentMicros(), nowMicros);
+        if (pong.sentMicros() >= peer.lastAnsweredPingMicros) {
+            peer.queueMicros = pong.queueMicros();
+            setCredit(peer, Math.min(pong.credit(), settings.limits().maxCredit()));
+        }
         // If the peer has been saturated since the first ping, its lowest round trip is no network distance.
         long distanceMicros =
                 Math.min(peer.roundTrip.getLowestMicros(), settings.limits().longWaitMicros());
@@ -84,15 +100,16 @@ public final class Peers {
         }
     }
 
+    /** The queueing delay in the last pong of {@code nodeId}, or 0 if that is outdated. */
+    long getReportedQueueMicros(int nodeId) {
+        Peer peer = findPeer(nodeId);
+        long sinceMicros = scheduler.getNowMicros() - settings.requestTimeoutMicros();
+        return peer != null && peer.roundTrip.hasSampleSince(sinceMicros) ? peer.queueMicros : 0;
+    }
+
     /** See {@link QueueDelay}. */
     long getQueueDelayMicros() {
         return queueDelay.getPeakMicros(scheduler.getNowMicros());
-    }
-
-    public void onBackoff(int nodeId, Backoff backoff) {
-        Peer peer = getPeer(nodeId);
-        peer.window.close(scheduler.getNowMicros(), backoff.delayMicros());
-        startPingTimer(peer, scheduler.getNowMicros());
     }
 
     /** Makes {@code nodeId} suspected at once. */
@@ -148,11 +165,22 @@ public final class Peers {
     private Peer addPeer(int nodeId) {
         Peer peer = new Peer(
                 nodeId,
-                new RequestWindow(settings.limits().windowRequests(), settings.getMaxTimeoutMicros(), memberCount),
+                new RequestWindow(settings.limits().minCredit()),
                 new RoundTripEstimator(settings.minRetryMicros(), settings.getMaxTimeoutMicros()));
+        peer.queueMicros = settings.limits().targetDelayMicros() / PING_INTERVAL_IN_QUEUE_DELAYS;
         peersByNodeId = Arrays.copyOf(peersByNodeId, Math.max(peersByNodeId.length, nodeId + 1));
         peersByNodeId[nodeId] = peer;
         return peer;
+    }
+
+    /** The window also has room for the requests that are in transit at the granted rate. */
+    private void setCredit(Peer peer, int credit) {
+        // The minimum follows a change of the distance, but takes seconds to reach a long one.
+        long transitMicros =
+                Math.max(peer.roundTrip.getMinimumMicros(), peer.roundTrip.getLowestMicros() - peer.queueMicros);
+        long capacity = credit + credit * transitMicros / settings.limits().targetDelayMicros();
+        peer.mayGrow = capacity >= 2 * peer.window.getCapacity() && capacity > 0;
+        peer.window.setCapacity(capacity);
     }
 
     /** The interval starts at the last ping sent. From the ping answered, every late or duplicate pong would cause a new ping. */
@@ -168,7 +196,9 @@ public final class Peers {
         long maxTimeoutMicros = settings.getMaxTimeoutMicros();
         return ageMicros >= (FailureDetector.LONG_SILENCE_IN_MAX_TIMEOUTS - 1) * maxTimeoutMicros
                 ? 0
-                : Math.min(ageMicros / 2, getMaxPingBackoffMicros());
+                : Math.max(
+                        Math.min(ageMicros, getMaxPingBackoffMicros()),
+                        Math.min(PING_INTERVAL_IN_QUEUE_DELAYS * peer.queueMicros, maxTimeoutMicros));
     }
 
     private void advanceNextPing(Peer peer, long backoffMicros) {
@@ -204,12 +234,7 @@ public final class Peers {
         long nowMicros = scheduler.getNowMicros();
         if (!isRingMember.test(peer.nodeId)) {
             peersByNodeId[peer.nodeId] = null;
-        } else if (peer.unansweredSinceMicros != Peer.NEVER || peer.window.hasPendingPing()) {
-            pingIfDue(peer, nowMicros);
-        } else if (nowMicros < peer.window.getEarliestPingMicros()) {
-            peer.pingTimer =
-                    scheduler.schedule(peer.window.getEarliestPingMicros() - nowMicros, () -> onPingTimer(peer));
-        } else if (peer.window.isFull(nowMicros, false)) {
+        } else if (peer.unansweredSinceMicros != Peer.NEVER || peer.window.hasPendingPing() || peer.window.isFull()) {
             pingIfDue(peer, nowMicros);
         }
     }

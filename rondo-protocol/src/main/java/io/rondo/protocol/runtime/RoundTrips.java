@@ -120,10 +120,18 @@ public final class RoundTrips {
      * node's own vote takes {@code syncMicros}.
      */
     public int getPromptMask(Shards shards, long syncMicros) {
-        int liveMask = failureDetector.getLiveMask(shards);
+        return selectPrompt(shards, failureDetector.getLiveMask(shards), syncMicros, getVoteMarginMicros());
+    }
+
+    /** The same for voters that may be slower, or silent, by {@code marginMicros}. */
+    public int getPromptMask(Shards shards, long syncMicros, long marginMicros) {
+        return selectPrompt(shards, failureDetector.getResponsiveMask(shards, marginMicros), syncMicros, marginMicros);
+    }
+
+    private int selectPrompt(Shards shards, int liveMask, long syncMicros, long marginMicros) {
         int mask = liveMask;
         for (int index = 0; index < shards.voters().size(); index++) {
-            long excessMicros = getVoteMicros(shards.voters().get(index), syncMicros) - getVoteMarginMicros();
+            long excessMicros = getVoteMicros(shards.voters().get(index), syncMicros) - marginMicros;
             if (excessMicros > 0
                     && shards.hasMajority(
                             liveMask & getMaskWithin(shards, excessMicros / MAX_AWAITED_ROUND_TRIPS, syncMicros))) {
@@ -131,6 +139,11 @@ public final class RoundTrips {
             }
         }
         return mask;
+    }
+
+    /** Whether a voter in {@code mask} is expected to respond within {@code limitMicros}. */
+    public boolean isAnyWithin(Shards shards, int mask, long limitMicros) {
+        return (getMaskWithin(shards, limitMicros, 0) & mask) != 0;
     }
 
     /** A vote that takes less than this is always awaited. */
@@ -158,7 +171,7 @@ public final class RoundTrips {
         for (int index = 0; index < shards.voters().size(); index++) {
             if ((mask & 1 << index) != 0) {
                 int nodeId = shards.voters().get(index);
-                long cost = getSelectionCost(shards, nodeId);
+                long cost = getSelectionCost(nodeId);
                 if (cost < lowestCost) {
                     lowestCost = cost;
                     nearestNodeId = nodeId;
@@ -185,14 +198,14 @@ public final class RoundTrips {
         return Math.max(peer.roundTrip.getExpectedMicros(), peer.window.getPingAgeMicros(scheduler.getNowMicros()));
     }
 
-    private long getSelectionCost(Shards shards, int nodeId) {
+    private long getSelectionCost(int nodeId) {
         if (nodeId == self.getNodeId()) {
             return -1;
         } else if (failureDetector.isSuspected(nodeId)) {
             return Long.MAX_VALUE - 1;
         }
         Peer peer = peers.getPeer(nodeId);
-        return peer.window.isFull(scheduler.getNowMicros(), shards.getBit(self.getNodeId()) != 0)
+        return peer.window.isFull()
                 ? Long.MAX_VALUE - 2
                 : Math.max(peer.roundTrip.getExpectedMicros(), getOverdueMicros(peer));
     }

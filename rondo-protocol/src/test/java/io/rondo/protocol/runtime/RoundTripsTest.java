@@ -18,8 +18,7 @@ class RoundTripsTest {
     private final ManualClock clock = new ManualClock(10_000_000);
     private final Identity self = new Identity(new Address(1, 0), 1, 1);
     private final Scheduler scheduler = new Scheduler(clock);
-    private final Peers peers =
-            new Peers(self.getAddress(), SETTINGS, scheduler, new DiscardingNetwork(), _ -> true, () -> 3);
+    private final Peers peers = new Peers(self.getAddress(), SETTINGS, scheduler, new DiscardingNetwork(), _ -> true);
     private final RoundTrips roundTrips =
             new RoundTrips(self, SETTINGS, scheduler, peers, new FailureDetector(self, SETTINGS, scheduler, peers));
 
@@ -86,7 +85,7 @@ class RoundTripsTest {
 
     private void receivePongs(int nodeId, long roundTripMicros, int count) {
         for (int index = 0; index < count; index++) {
-            peers.onPong(nodeId, new Pong(clock.nowMicros - roundTripMicros));
+            peers.onPong(nodeId, new Pong(clock.nowMicros - roundTripMicros, Pong.UNLIMITED_CREDIT, 0));
         }
     }
 }

@@ -149,6 +149,17 @@ public final class EngineGroup implements EngineTransport.Receiver, EngineDirect
         }));
     }
 
+    /** Completes once every command that another engine has forwarded is answered. Further ones are refused. */
+    public CompletableFuture<?> stopAcceptingForwardedCommands() {
+        return CompletableFuture.allOf(IntStream.range(0, loops.size())
+                .mapToObj(index -> {
+                    CompletableFuture<Boolean> stopped = new CompletableFuture<>();
+                    runOnLoop(index, engine -> engine.stopAcceptingForwardedCommands(() -> stopped.complete(true)));
+                    return stopped;
+                })
+                .toArray(CompletableFuture<?>[]::new));
+    }
+
     public List<EngineTransport> getTransports() {
         return List.copyOf(transports);
     }

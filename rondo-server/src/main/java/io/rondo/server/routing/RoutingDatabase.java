@@ -39,7 +39,7 @@ public final class RoutingDatabase implements DeadlineDatabase {
     private final List<LoopMetrics> metrics;
     private final long requestTimeoutMicros;
     private final HomeTokenSelector homeTokenSelector = new HomeTokenSelector();
-    private final ContentionGroups contentionGroups = new ContentionGroups();
+
     private final ResultsInTransit resultsInTransit =
             new ResultsInTransit(Runtime.getRuntime().maxMemory() / 16);
     private volatile @Nullable Routes routes;
@@ -94,18 +94,11 @@ public final class RoutingDatabase implements DeadlineDatabase {
             return;
         }
         long[] tokens = command.getTokens();
-        long token = tokens.length == 1
-                ? tokens[0]
-                : contentionGroups.getHomeToken(
-                        tokens, homeTokenSelector.selectToken(tokens), runtime.getMonotonicMicros());
+        long token = tokens.length == 1 ? tokens[0] : homeTokenSelector.selectToken(tokens);
         new RoutedRequest<>(current.getRoute(token), RequestKind.WRITE, token, deadlineMicros, callback) {
             @Override
             void start(long homeToken, long requestDeadlineMicros) {
-                Engine engine = getEngine(homeToken);
-                if (tokens.length > 1 && engine.isContended(tokens)) {
-                    contentionGroups.recordContention(tokens, homeToken, runtime.getMonotonicMicros());
-                }
-                engine.submit(command, requestDeadlineMicros, this);
+                getEngine(homeToken).submit(command, requestDeadlineMicros, this);
             }
         }.send();
     }

@@ -2,7 +2,6 @@ package io.rondo.simulator.scenario;
 
 import static io.rondo.simulator.scenario.Packets.decisions;
 import static io.rondo.simulator.scenario.Packets.ofType;
-import static io.rondo.simulator.scenario.Packets.sentTo;
 import static io.rondo.simulator.scenario.Scenario.MILLISECOND;
 import static io.rondo.simulator.scenario.Scenario.TOKEN_A;
 import static io.rondo.simulator.scenario.Scenario.TOKEN_A2;
@@ -43,7 +42,7 @@ class BatchQueueScenarioTest {
     void commandsConvergeInOneBatchOnceTheirTokensAreConnected() {
         submitContendedWrites(TOKEN_A, TOKEN_A + 1);
         submitContendedWrites(TOKEN_A3, TOKEN_A2);
-        Interception proposals = scenario.observe(ofType(PreAccept.class).and(sentTo(1)));
+        Interception proposals = scenario.observe(ofType(PreAccept.class));
 
         scenario.append(7, TOKEN_A2, TOKEN_A);
         scenario.awaitSuccess(scenario.append(7, TOKEN_A3, TOKEN_A2));
@@ -74,6 +73,7 @@ class BatchQueueScenarioTest {
 
     /** Proposes batched writes of A and B, and of {@code healthyTokens}. Their coordinator and the replicas of B then crash. */
     private void leaveStuckBatch(long... healthyTokens) {
+        scenario.refuseForwardedCommands();
         scenario.block(packet -> packet.payload() instanceof PreAccept request
                 && request.definition().commands().size() == 1);
         Interception decisions = scenario.block(decisions());

@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rondo.simulator.core.SeededRandom;
 import io.rondo.simulator.workload.Operation;
-import io.rondo.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -56,7 +55,7 @@ class BusyReplicaPauseScenarioTest {
         List<Operation> requests = sendRequests(5 * SECOND);
 
         requests.forEach(scenario::awaitAnswer);
-        KnownBug.expectFailure("K21", () -> assertThat(requests).allMatch(Operation::isSuccessful));
+        assertThat(requests).allMatch(Operation::isSuccessful);
     }
 
     private void pauseReplicaUnderLoad(long pauseMicros) {

@@ -8,7 +8,6 @@ import io.rondo.protocol.ring.NodeSet;
 import io.rondo.protocol.ring.Placement;
 import io.rondo.simulator.core.SeededRandom;
 import io.rondo.simulator.workload.Operation;
-import io.rondo.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -35,7 +34,7 @@ class ColdJoinerScenarioTest {
         runPhase(Placement.Phase.CLEANUP);
         assertThat(runPhase(Placement.Phase.STABLE)).allMatch(Operation::isSuccessful);
 
-        KnownBug.expectFailure("K24", () -> assertThat(requests).allMatch(Operation::isSuccessful));
+        assertThat(requests).allMatch(Operation::isSuccessful);
     }
 
     /** Returns the requests of the first 6 s of {@code phase}, with their answers. */

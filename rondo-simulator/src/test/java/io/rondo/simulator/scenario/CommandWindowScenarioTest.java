@@ -26,10 +26,14 @@ class CommandWindowScenarioTest {
     @Test
     void burstStartsOneWindowAtATime() {
         IntStream.of(1, 2, 3).forEach(nodeId -> scenario.getMachine(nodeId).setExtraSyncMicros(2 * MILLISECOND));
+        // The pongs bring the credits of the replicas.
+        scenario.awaitSuccess(scenario.append(7, TOKEN_A2, TOKEN_B - 1));
+        scenario.runFor(10 * MILLISECOND);
+        int initialCount = proposals.getPayloads().size();
         List<Operation> writes = submitBurst(TOKEN_A, TOKEN_B);
         scenario.runFor(MILLISECOND);
 
-        assertThat(proposals.getPayloads()).hasSize(128);
+        assertThat(proposals.getPayloads()).hasSize(initialCount + 128);
         writes.forEach(scenario::awaitSuccess);
         scenario.finish();
     }

@@ -188,11 +188,12 @@ class MixedBatchScenarioTest {
 
     /** Queues a write of B and A2, and a healthy one, while the first batch of node 1 takes {@code delayMicros}. Returns the latter. */
     private Operation submitBehindFirstBatch(long delayMicros) {
+        scenario.refuseForwardedCommands();
         Interception votes = scenario.block(ofType(Vote.class).or(decisions()).and(sentTo(1)));
         for (int index = 0; index < 8; index++) {
             scenario.append(1, TOKEN_B, TOKEN_A);
         }
-        scenario.runFor(MILLISECOND);
+        scenario.runFor(2 * MILLISECOND);
         scenario.append(1, TOKEN_B, TOKEN_A2);
         Operation healthyWrite = scenario.append(1, TOKEN_B, TOKEN_B2);
         scenario.runFor(delayMicros);

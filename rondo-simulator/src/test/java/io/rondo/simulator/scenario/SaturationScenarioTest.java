@@ -7,7 +7,6 @@ import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.ring.NodeSet;
 import io.rondo.simulator.core.SeededRandom;
 import io.rondo.simulator.workload.Operation;
-import io.rondo.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -30,7 +29,7 @@ class SaturationScenarioTest {
 
         List<Operation> trades = runTrades(load, 600).subList(EXEMPT_TRADE_COUNT, STEADY_TRADE_COUNT);
 
-        KnownBug.expectFailure("K9", () -> assertThat(trades).allMatch(Operation::isSuccessful));
+        assertThat(trades).allMatch(Operation::isSuccessful);
     }
 
     @Test
@@ -40,7 +39,7 @@ class SaturationScenarioTest {
 
         List<Operation> trades = runTrades(load, 400).subList(EXEMPT_TRADE_COUNT, STEADY_TRADE_COUNT);
 
-        KnownBug.expectFailure("K10", () -> assertThat(trades).allMatch(Operation::isSuccessful));
+        assertThat(trades).allMatch(Operation::isSuccessful);
         assertThat(trades)
                 .extracting(Operation::getAnswer)
                 .doesNotContain(new Operation.Answer.Failed(Failure.UNAVAILABLE));

@@ -346,6 +346,13 @@ final class Scenario {
         return archive;
     }
 
+    /** Makes each node coordinate its own contended commands. */
+    void refuseForwardedCommands() {
+        IntStream.rangeClosed(1, cluster.getMachines().size())
+                .forEach(nodeId -> getLoop(nodeId).execute(engine -> engine.stopAcceptingForwardedCommands(() -> {})));
+        runFor(MILLISECOND);
+    }
+
     // Inspection
 
     Machine getMachine(int nodeId) {

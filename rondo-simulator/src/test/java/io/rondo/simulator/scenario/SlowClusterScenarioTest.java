@@ -179,30 +179,6 @@ class SlowClusterScenarioTest {
     }
 
     @Test
-    void waitShorterThanATimeoutMarksTokensAsContended() {
-        delayAllPackets(80 * MILLISECOND);
-        scenario.append(1, TOKEN_A, TOKEN_B);
-        scenario.runFor(50 * MILLISECOND);
-        scenario.awaitSuccess(scenario.append(2, TOKEN_A, TOKEN_B));
-
-        assertThat(scenario.getEngine(2).isContended(new long[] {TOKEN_B})).isTrue();
-    }
-
-    @Test
-    void waitShorterThanATimeoutMarksNothingAfterABurst() {
-        delayAllPackets(80 * MILLISECOND);
-        IntStream.range(0, 200)
-                .mapToObj(index -> scenario.append(2, TOKEN_A + 1 + index % 100, TOKEN_B + 1 + index))
-                .toList()
-                .forEach(scenario::awaitSuccess);
-        scenario.append(1, TOKEN_A, TOKEN_B);
-        scenario.runFor(50 * MILLISECOND);
-        scenario.awaitSuccess(scenario.append(2, TOKEN_A, TOKEN_B));
-
-        assertThat(scenario.getEngine(2).isContended(new long[] {TOKEN_A})).isFalse();
-    }
-
-    @Test
     void voteBehindAnAdvancingChainIsNotDeferred() {
         delayAllPackets(80 * MILLISECOND);
         Interception rows = scenario.block(ofType(Rows.class));

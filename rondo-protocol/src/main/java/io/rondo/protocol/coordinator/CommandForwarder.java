@@ -1,0 +1,281 @@
+package io.rondo.protocol.coordinator;
+
+import io.rondo.protocol.api.Failure;
+import io.rondo.protocol.host.Event;
+import io.rondo.protocol.message.CommandResults;
+import io.rondo.protocol.message.ForwardedCommands;
+import io.rondo.protocol.ring.Shards;
+import io.rondo.protocol.runtime.Retransmitter;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectSortedMap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+
+/**
+ * Sends contended commands to the preferred coordinator of their home token, where {@link ForwardedCommandHandler} receives them. A
+ * command that certainly has not run there is coordinated by this engine after all.
+ */
+public final class CommandForwarder {
+    private static final int UNKNOWN_INCARNATION = 0;
+
+    /** What this engine knows of a preferred coordinator. */
+    private static final class Destination {
+        /** Known only while results arrive. After an idle period the node must respond first, so its failure meanwhile loses no request. */
+        int incarnation = UNKNOWN_INCARNATION;
+
+        long lastResultMicros;
+        long maxAnsweredSequence;
+        long avoidedUntilMicros = Long.MIN_VALUE;
+    }
+
+    /** The commands of one home token and one loop iteration. */
+    private final class Transfer {
+        final int nodeId;
+        final Destination destination;
+        final long homeToken;
+        final Long2ObjectSortedMap<Request> requestsBySequence = new Long2ObjectLinkedOpenHashMap<>();
+        final Retransmitter.Retry retry = coordinator.retransmitter.createRetry(() -> onTimeout(this));
+        /** Never changes once it is known, because another incarnation could not recognize a repetition. */
+        int incarnation;
+
+        long resendMicros;
+
+        Transfer(int nodeId, long homeToken) {
+            this.nodeId = nodeId;
+            this.homeToken = homeToken;
+            this.destination = getDestination(nodeId);
+            if (batcher.scheduler.getNowMicros() - destination.lastResultMicros
+                    > batcher.getLongWaitMicros(batcher.getShards(homeToken))) {
+                destination.incarnation = UNKNOWN_INCARNATION;
+            }
+            this.incarnation = destination.incarnation;
+        }
+    }
+
+    private final Batcher batcher;
+    private final Coordinator coordinator;
+    private final Int2ObjectMap<Destination> destinations = new Int2ObjectOpenHashMap<>();
+    private final Long2ObjectMap<Transfer> unsentByHomeToken = new Long2ObjectOpenHashMap<>();
+    private final Long2ObjectSortedMap<Transfer> transfersBySequence = new Long2ObjectLinkedOpenHashMap<>();
+    private long lastSequence;
+
+    CommandForwarder(Batcher batcher) {
+        this.batcher = batcher;
+        this.coordinator = batcher.coordinator;
+    }
+
+    /** Returns false if this engine should coordinate {@code request} itself. */
+    boolean tryForward(Request request, long homeToken) {
+        if (!request.mayForward
+                || request.encoded.length > batcher.settings.limits().largeCommandBytes()) {
+            return false;
+        }
+        Transfer transfer = unsentByHomeToken.get(homeToken);
+        if (transfer == null) {
+            int nodeId = findPreferredNode(homeToken);
+            if (nodeId == 0
+                    || (nodeId == coordinator.self.getNodeId()
+                            && coordinator.self.ownsRange(batcher.ring.getRange(homeToken)))) {
+                return false;
+            }
+            transfer = new Transfer(nodeId, homeToken);
+            unsentByHomeToken.put(homeToken, transfer);
+            batcher.scheduler.defer(() -> sendTransfer(unsentByHomeToken.remove(homeToken)));
+        }
+        batcher.observer.countEvent(Event.COMMAND_FORWARDED);
+        transfer.requestsBySequence.put(++lastSequence, request);
+        transfersBySequence.put(lastSequence, transfer);
+        return true;
+    }
+
+    public void onResults(int nodeId, CommandResults results) {
+        if (results.receiverIncarnation() != coordinator.self.getIncarnation()) {
+            return;
+        }
+        Destination destination = getDestination(nodeId);
+        boolean wasKnown = destination.incarnation != UNKNOWN_INCARNATION;
+        destination.lastResultMicros = batcher.scheduler.getNowMicros();
+        if (results.isAccepting()) {
+            destination.incarnation = Math.max(destination.incarnation, results.senderIncarnation());
+        } else {
+            destination.incarnation = UNKNOWN_INCARNATION;
+            destination.avoidedUntilMicros =
+                    destination.lastResultMicros + batcher.settings.limits().leaseMicros();
+        }
+        results.entries().forEach(this::finishRequest);
+        if (!wasKnown) {
+            transfersBySequence.values().stream()
+                    .filter(transfer -> transfer.nodeId == nodeId && transfer.incarnation == UNKNOWN_INCARNATION)
+                    .distinct()
+                    .toList()
+                    .forEach(this::bindTransfer);
+        }
+    }
+
+    /** Continues a transfer that no incarnation may have run, once its receiver has responded. */
+    private void bindTransfer(Transfer transfer) {
+        transfer.incarnation = transfer.destination.incarnation;
+        if (transfer.incarnation == UNKNOWN_INCARNATION) {
+            removeRequests(transfer).forEach(batcher::enqueueRequest);
+        } else {
+            sendTransfer(transfer);
+        }
+    }
+
+    private List<Request> removeRequests(Transfer transfer) {
+        return LongStream.of(transfer.requestsBySequence.keySet().toLongArray())
+                .mapToObj(sequence -> removeRequest(transfer, sequence))
+                .toList();
+    }
+
+    /** The first voter, in an order that depends on {@code homeToken}, that is prompt and accepts commands; or 0 if there is none. */
+    private int findPreferredNode(long homeToken) {
+        if (!batcher.ring.getFeatureLevel().supportsRelease07()) {
+            return coordinator.self.getNodeId(); // The event loops of this node still share one queue.
+        }
+        Shards shards = batcher.getShards(homeToken);
+        // A preferred coordinator is busier than the other voters, which must not cost it its role.
+        int promptMask = batcher.roundTrips.getPromptMask(
+                shards,
+                coordinator.outbox.getExpectedSyncMicros(),
+                batcher.settings.limits().longWaitMicros());
+        for (int offset = 0; offset < shards.voters().size(); offset++) {
+            int nodeId = shards.voters()
+                    .get(Math.floorMod(homeToken + offset, shards.voters().size()));
+            if ((promptMask & shards.getBit(nodeId)) != 0
+                    && batcher.scheduler.getNowMicros() >= getDestination(nodeId).avoidedUntilMicros) {
+                return nodeId;
+            }
+        }
+        return 0;
+    }
+
+    private void finishRequest(CommandResults.Entry entry) {
+        Transfer transfer = transfersBySequence.get(entry.sequence());
+        if (transfer == null) {
+            return;
+        }
+        Request request = removeRequest(transfer, entry.sequence());
+        transfer.destination.maxAnsweredSequence = Math.max(transfer.destination.maxAnsweredSequence, entry.sequence());
+        batcher.contendedTokens.markGroup(entry.contendedTokens(), entry.homeToken());
+        for (long token : entry.largeRowTokens()) {
+            batcher.largeRowTokens.addToken(token);
+        }
+        if (entry.result() != null) {
+            request.succeed(entry.result());
+        } else if (entry.hasTimedOut()) {
+            request.fail(Failure.TIMEOUT);
+        } else {
+            coordinateLocally(request);
+        }
+    }
+
+    private Request removeRequest(Transfer transfer, long sequence) {
+        transfersBySequence.remove(sequence);
+        if (transfer.requestsBySequence.size() == 1) {
+            transfer.retry.cancel();
+        }
+        return transfer.requestsBySequence.remove(sequence);
+    }
+
+    private void coordinateLocally(Request request) {
+        request.mayForward = false;
+        batcher.enqueueRequest(request);
+    }
+
+    private void sendTransfer(Transfer transfer) {
+        if (!transfer.requestsBySequence.isEmpty()) {
+            transfer.retry.markSent();
+            postponeResend(transfer);
+            coordinator.outbox.send(transfer.nodeId, createMessage(transfer));
+            scheduleTimeout(transfer);
+        }
+    }
+
+    private void onTimeout(Transfer transfer) {
+        boolean isUnreachable = coordinator.failureDetector.isSilentBeyondQueueDelay(
+                        transfer.nodeId, batcher.settings.limits().longWaitMicros())
+                || transfer.destination.incarnation > transfer.incarnation;
+        boolean mayHaveRun = transfer.incarnation != UNKNOWN_INCARNATION;
+        long nowMicros = batcher.scheduler.getNowMicros();
+        for (long sequence : transfer.requestsBySequence.keySet().toLongArray()) {
+            Request request = transfer.requestsBySequence.get(sequence);
+            if (nowMicros >= request.getTimeoutMicros()) {
+                removeRequest(transfer, sequence).fail(Failure.TIMEOUT);
+            } else if (isUnreachable && (!mayHaveRun || request.command.isIdempotent())) {
+                request.mayHaveRun |= mayHaveRun;
+                // The node is no longer preferred, unless it has restarted.
+                batcher.enqueueRequest(removeRequest(transfer, sequence));
+            }
+        }
+        if (!transfer.requestsBySequence.isEmpty()) {
+            coordinator.failureDetector.probeNode(transfer.nodeId);
+            if (nowMicros >= transfer.resendMicros && !isQueued(transfer)) {
+                postponeResend(transfer);
+                transfer.retry.resend(IntSet.of(transfer.nodeId), createMessage(transfer));
+            }
+            scheduleTimeout(transfer);
+        }
+    }
+
+    /** Whether the receiver is still answering earlier commands. */
+    private boolean isQueued(Transfer transfer) {
+        return transfer.destination.maxAnsweredSequence < transfer.requestsBySequence.firstLongKey()
+                && batcher.scheduler.getNowMicros() - transfer.destination.lastResultMicros
+                        < batcher.getLongWaitMicros(batcher.getShards(transfer.homeToken));
+    }
+
+    private Destination getDestination(int nodeId) {
+        return destinations.computeIfAbsent(nodeId, _ -> new Destination());
+    }
+
+    private void scheduleTimeout(Transfer transfer) {
+        long earliestMicros = Long.MAX_VALUE;
+        for (Request request : transfer.requestsBySequence.values()) {
+            earliestMicros = Math.min(earliestMicros, request.getTimeoutMicros());
+        }
+        // A failure of the receiver is noticed at a constant rate, however rare the repetitions have become.
+        transfer.retry.schedule(
+                getTimeoutMicros(transfer),
+                Math.min(
+                        batcher.settings.limits().longWaitMicros() / 2,
+                        earliestMicros - batcher.scheduler.getNowMicros()));
+    }
+
+    private void postponeResend(Transfer transfer) {
+        transfer.resendMicros = batcher.scheduler.getNowMicros()
+                + coordinator.retransmitter.getDelayMicros(
+                        getTimeoutMicros(transfer), transfer.retry.getTimeoutCount());
+    }
+
+    /** A response takes the round trip to the preferred coordinator, and at least one of that coordinator. */
+    private long getTimeoutMicros(Transfer transfer) {
+        return 2 * batcher.roundTrips.getTimeoutMicros(batcher.getShards(transfer.homeToken));
+    }
+
+    private ForwardedCommands createMessage(Transfer transfer) {
+        long nowMicros = batcher.scheduler.getNowMicros();
+        List<ForwardedCommands.Entry> entries = new ArrayList<>(transfer.requestsBySequence.size());
+        for (Long2ObjectMap.Entry<Request> entry : transfer.requestsBySequence.long2ObjectEntrySet()) {
+            Request request = entry.getValue();
+            entries.add(new ForwardedCommands.Entry(
+                    entry.getLongKey(),
+                    Math.max(0, request.deadlineMicros - nowMicros),
+                    request.schemaVersion,
+                    request.encoded));
+        }
+        return new ForwardedCommands(
+                transfer.homeToken,
+                coordinator.self.getIncarnation(),
+                transfer.incarnation,
+                transfersBySequence.firstLongKey(),
+                batcher.scheduler.getClusterMicros() + batcher.settings.requestTimeoutMicros(),
+                entries);
+    }
+}

@@ -1,0 +1,197 @@
+package io.rondo.simulator.scenario;
+
+import static io.rondo.simulator.scenario.Packets.ofType;
+import static io.rondo.simulator.scenario.Scenario.MILLISECOND;
+import static io.rondo.simulator.scenario.Scenario.SECOND;
+import static io.rondo.simulator.scenario.Scenario.TOKEN_A;
+import static io.rondo.simulator.scenario.Scenario.TOKEN_B;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rondo.protocol.Settings;
+import io.rondo.protocol.api.Callback;
+import io.rondo.protocol.api.Command;
+import io.rondo.protocol.api.Failure;
+import io.rondo.protocol.host.Event;
+import io.rondo.protocol.message.CommandResults;
+import io.rondo.protocol.message.ForwardedCommands;
+import io.rondo.protocol.message.PreAccept;
+import io.rondo.protocol.ring.NodeSet;
+import io.rondo.protocol.ring.Ranges;
+import io.rondo.simulator.core.SeededRandom;
+import io.rondo.simulator.workload.Operation;
+import io.rondo.simulator.workload.Statement;
+import io.rondo.simulator.workload.TestCommand;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Contended writes of A and B go to node 2. The simulator checks throughout that none runs twice, or after a definite failure. */
+class ForwardingScenarioTest {
+    private static final int PREFERRED_NODE_ID = 2;
+
+    private final Scenario scenario = new Scenario(7, NodeSet.of(1, 2, 3), NodeSet.of(4, 5, 6));
+    private final Interception proposals = scenario.observe(ofType(PreAccept.class));
+
+    @Test
+    void oneNodeCoordinatesTheContendedCommandsOfAll() {
+        IntStream.rangeClosed(1, 7)
+                .mapToObj(this::submitWrites)
+                .flatMap(List::stream)
+                .toList()
+                .forEach(scenario::awaitSuccess);
+
+        assertThat(listCoordinators()).containsExactly(PREFERRED_NODE_ID);
+        scenario.finish();
+    }
+
+    @Test
+    void commandsWithFewConflictsAreNotForwarded() {
+        IntStream.range(0, 200)
+                .mapToObj(index -> scenario.append(7, TOKEN_A + index / 2, TOKEN_B + index))
+                .toList()
+                .forEach(scenario::awaitSuccess);
+
+        assertThat(listCoordinators()).containsExactly(7);
+    }
+
+    @Test
+    void duplicatedAndLateMessagesRunEachCommandOnce() {
+        scenario.getNetwork().addRule((packet, delivery) -> {
+            delivery.run();
+            if (ofType(ForwardedCommands.class, CommandResults.class).test(packet)) {
+                Stream.of(100L, 20 * MILLISECOND, 5 * SECOND)
+                        .forEach(delayMicros -> scenario.getNetwork().delay(delayMicros, delivery));
+            }
+        });
+
+        submitWrites(7).forEach(scenario::awaitSuccess);
+        scenario.runFor(6 * SECOND);
+        scenario.finish();
+    }
+
+    @ParameterizedTest
+    @ValueSource(classes = {ForwardedCommands.class, CommandResults.class})
+    void lostMessageIsRepeated(Class<?> type) {
+        submitWrites(7).forEach(scenario::awaitSuccess);
+        Interception loss = scenario.block(ofType(type));
+        List<Operation> writes = submitWrites(7);
+        scenario.runFor(10 * MILLISECOND);
+        assertThat(loss.hasPackets()).isTrue();
+        loss.remove();
+
+        writes.forEach(scenario::awaitSuccess);
+        assertThat(listCoordinators()).containsExactly(PREFERRED_NODE_ID);
+        scenario.finish();
+    }
+
+    @Test
+    void restartedCoordinatorDoesNotRunARepetition() {
+        submitWrites(7).forEach(scenario::awaitSuccess);
+        Interception loss = scenario.block(ofType(CommandResults.class));
+        List<Operation> writes = submitWrites(7);
+        scenario.runUntil(loss::hasPackets);
+        scenario.restart(PREFERRED_NODE_ID);
+        loss.remove();
+
+        assertThat(writes).map(scenario::awaitAnswer).containsOnly(new Operation.Answer.Failed(Failure.TIMEOUT));
+        submitWrites(7).forEach(scenario::awaitSuccess);
+        scenario.finish();
+    }
+
+    @Test
+    void idempotentCommandsOutliveTheirCoordinator() {
+        submitWrites(7).forEach(scenario::awaitSuccess);
+        scenario.crash(PREFERRED_NODE_ID);
+        Command snapshot = new TestCommand(
+                0,
+                List.of(
+                        new Statement(Statement.Kind.GET, TOKEN_A, 1, 0),
+                        new Statement(Statement.Kind.GET, TOKEN_B, 1, 0)),
+                false);
+        AtomicBoolean isSuccessful = new AtomicBoolean();
+        // The history allows no second execution, so this command is not part of it.
+        scenario.getLoop(7)
+                .execute(engine -> engine.submit(snapshot, new Callback<>() {
+                    @Override
+                    public void onSuccess(byte[] result) {
+                        isSuccessful.set(true);
+                    }
+
+                    @Override
+                    public void onFailure(Failure failure) {}
+                }));
+
+        scenario.runFor(300 * MILLISECOND);
+        assertThat(isSuccessful).isTrue();
+        assertThat(scenario.getEventCount(Event.COMMAND_FORWARDED)).isGreaterThan(5);
+    }
+
+    @Test
+    void crashDuringAnIdlePeriodFailsNoCommand() {
+        submitWrites(7).forEach(scenario::awaitSuccess);
+        scenario.runFor(200 * MILLISECOND);
+        scenario.crash(PREFERRED_NODE_ID);
+
+        submitWrites(7).forEach(scenario::awaitSuccess);
+        scenario.finish();
+    }
+
+    @Test
+    void gracefulStopFailsNoCommand() {
+        AtomicBoolean isStopped = new AtomicBoolean();
+        List<Operation> writes = new ArrayList<>();
+        for (int index = 0; index < 100; index++) {
+            writes.addAll(submitWrites(7));
+            scenario.runFor(MILLISECOND / 4);
+            if (index == 30) {
+                scenario.getLoop(PREFERRED_NODE_ID)
+                        .execute(engine -> engine.stopAcceptingForwardedCommands(() -> isStopped.set(true)));
+            } else if (index == 60) {
+                assertThat(isStopped).isTrue();
+                scenario.crash(PREFERRED_NODE_ID);
+            }
+        }
+
+        writes.forEach(scenario::awaitSuccess);
+        scenario.finish();
+    }
+
+    @Test
+    void burstOnManyNodesSucceedsWithoutARecovery() {
+        Ranges ranges = new Ranges(8);
+        List<NodeSet> replicas = IntStream.range(0, 8)
+                .mapToObj(range -> NodeSet.of(3 * range + 1, 3 * range + 2, 3 * range + 3))
+                .toList();
+        Scenario large = new Scenario(24, replicas, Settings.createDefault());
+        IntStream.rangeClosed(1, 24).forEach(nodeId -> large.getMachine(nodeId).setTaskMicros(100));
+        SeededRandom random = new SeededRandom(1);
+        List<Operation> trades = new ArrayList<>();
+        for (int index = 0; index < 2_000; index++) {
+            long[] tokens = random.longs(2, 1, 200).map(HashCommon::murmurHash3).toArray();
+            trades.add(large.append(replicas.get(ranges.getRange(tokens[0])).get(index % 3), tokens));
+        }
+
+        trades.forEach(large::awaitSuccess);
+        assertThat(large.getEventCount(Event.RECOVERY_STARTED)).isZero();
+        assertThat(large.getMessageCount()).isLessThan(20L * trades.size());
+    }
+
+    private List<Operation> submitWrites(int nodeId) {
+        return Stream.generate(() -> scenario.append(nodeId, TOKEN_A, TOKEN_B))
+                .limit(5)
+                .toList();
+    }
+
+    private List<Integer> listCoordinators() {
+        return proposals.getPayloads().stream()
+                .map(payload -> ((PreAccept) payload).id().getNodeId())
+                .distinct()
+                .toList();
+    }
+}
