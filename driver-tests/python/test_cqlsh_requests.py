@@ -2,12 +2,13 @@
 
 import os
 import unittest
+from datetime import timedelta
 from itertools import pairwise
 from typing import Any
 
 from cassandra.cluster import EXEC_PROFILE_DEFAULT, Cluster, ExecutionProfile, Session
 from cassandra.policies import WhiteListRoundRobinPolicy
-from cassandra.query import BatchStatement, BatchType, SimpleStatement, dict_factory
+from cassandra.query import BatchStatement, BatchType, QueryTrace, SimpleStatement, dict_factory
 
 KEYSPACE = "cqlsh_requests"
 
@@ -74,7 +75,16 @@ class CqlshRequestsTest(unittest.TestCase):
         ]
         self.assertEqual(sorted(keys), list(range(20)))
 
-    def test_traced_request_runs(self) -> None:
-        result = self.session.execute("SELECT key FROM system.local", trace=True)
-        self.assertEqual(result.one(), {"key": "local"})
-        self.assertEqual(result.response_future.get_all_query_traces(), [])
+    def test_trace_has_the_fields_that_tracing_on_prints(self) -> None:
+        for cql in ["SELECT key FROM system.local", "UPDATE items SET spot = null WHERE k = 1 IF EXISTS"]:
+            with self.subTest(cql):
+                [trace] = self.session.execute(cql, trace=True).response_future.get_all_query_traces()
+                # SHOW SESSION reads a trace by its ID.
+                shown = QueryTrace(trace.trace_id, self.session)
+                shown.populate()
+                self.assertEqual(shown.request_type, trace.request_type)
+                self.assertTrue(trace.request_type and trace.coordinator and trace.client and trace.events)
+                for event in trace.events:
+                    self.assertTrue(event.description and event.thread_name and event.source)
+                    self.assertLess(abs(event.datetime.replace(tzinfo=None) - trace.started_at), timedelta(minutes=1))
+                    self.assertLessEqual(event.source_elapsed, trace.duration)
