@@ -66,6 +66,9 @@ class DiagnosisIT {
         assertThat(report.partitions())
                 .extracting(entry -> entry.table() + " " + entry.key())
                 .containsExactly("game.items \"collector\"", "game.items \"other\"");
+        assertThat(report.expensiveRequests().getFirst())
+                .returns(COUNT_QUERY + "?", TopReport.Entry::statement)
+                .returns("\"collector\"", TopReport.Entry::key);
         assertThat(report.clients().getFirst().client()).matches("127[0-9.]+:\\d+");
     }
 

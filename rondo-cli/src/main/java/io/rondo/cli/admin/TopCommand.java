@@ -62,8 +62,13 @@ final class TopCommand implements Callable<Integer> {
             printEntries(
                     "Clients",
                     report.clients(),
-                    List.of("CLIENT", "ROLE", "MAIN_STATEMENT"),
-                    entry -> List.of(entry.client(), entry.role(), entry.statement()));
+                    List.of("CLIENT", "ROLE", "MAIN_TABLE", "MAIN_KEY", "MAIN_STATEMENT"),
+                    entry -> List.of(entry.client(), entry.role(), entry.table(), entry.key(), entry.statement()));
+            printEntries(
+                    "Highest cost for each request",
+                    report.expensiveRequests(),
+                    List.of("CLIENT", "TABLE", "KEY", "STATEMENT"),
+                    entry -> List.of(entry.client(), entry.table(), entry.key(), entry.statement()));
             Table table = new Table("ID", "RUNNING_MS", "CLIENT", "STATEMENT");
             report.runningRequests()
                     .forEach(request -> table.addRow(

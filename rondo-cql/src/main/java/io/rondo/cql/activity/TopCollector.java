@@ -51,6 +51,7 @@ public final class TopCollector {
                         collector.requestEntries,
                         collector.partitionEntries,
                         collector.requestEntries,
+                        collector.requestEntries,
                         activity.describeRunningRequests())),
                 limit);
     }

@@ -7,9 +7,17 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** The most expensive statements, partitions and clients of one or more nodes, and their longest running requests. */
+/**
+ * The most expensive statements, partitions and clients of one or more nodes, and their longest running requests.
+ *
+ * @param expensiveRequests by the cost of one request. A greedy client is throttled, so its total cost can be low.
+ */
 public record TopReport(
-        List<Entry> statements, List<Entry> partitions, List<Entry> clients, List<RunningRequest> runningRequests) {
+        List<Entry> statements,
+        List<Entry> partitions,
+        List<Entry> clients,
+        List<Entry> expensiveRequests,
+        List<RunningRequest> runningRequests) {
     /**
      * The load of one statement, partition or client. The fields that do not identify it name the largest contributor to its cost.
      *
@@ -26,6 +34,10 @@ public record TopReport(
             double requestsPerSecond,
             double costMillisPerSecond,
             double activeCount) {
+        double computeCostPerRequest() {
+            return costMillisPerSecond / requestsPerSecond;
+        }
+
         Entry addLoad(Entry other) {
             return new Entry(
                     statement,
@@ -58,6 +70,11 @@ public record TopReport(
                         reports.stream().flatMap(report -> report.clients.stream()),
                         entry -> List.of(entry.client),
                         limit),
+                sumContributors(reports.stream().flatMap(report -> report.expensiveRequests.stream()))
+                        .sorted(Comparator.comparingDouble(Entry::computeCostPerRequest)
+                                .reversed())
+                        .limit(limit)
+                        .toList(),
                 reports.stream()
                         .flatMap(report -> report.runningRequests.stream())
                         .sorted(Comparator.comparingLong(RunningRequest::runningMicros)
@@ -68,9 +85,11 @@ public record TopReport(
 
     private static List<Entry> rankEntries(
             Stream<Entry> entries, Function<Entry, List<String>> getIdentity, int limit) {
-        Stream<Entry> contributors =
-                sumEntries(entries, entry -> List.of(entry.statement, entry.table, entry.key, entry.client));
-        return sumEntries(contributors, getIdentity).limit(limit).toList();
+        return sumEntries(sumContributors(entries), getIdentity).limit(limit).toList();
+    }
+
+    private static Stream<Entry> sumContributors(Stream<Entry> entries) {
+        return sumEntries(entries, entry -> List.of(entry.statement, entry.table, entry.key, entry.client));
     }
 
     /** Returns the sums by descending cost. Each has the names of its first entry. */
