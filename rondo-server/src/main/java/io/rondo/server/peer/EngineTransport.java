@@ -1,6 +1,7 @@
 package io.rondo.server.peer;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.handler.codec.CorruptedFrameException;
 import io.rondo.membership.rollback.Progress;
 import io.rondo.membership.state.ClusterState;
 import io.rondo.membership.state.Node;
@@ -27,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * The connections of one event loop. Loop {@code i} sends to loop {@code i % loopCount} of each peer, through one
  * connection for both directions where the loop counts allow it, so that TCP acknowledgements travel with replies. A
  * frame holds the sender's durable journal offset and schema fence, then each message after its destination loop.
- * A negated fence is one whose schema the sender lacks. Confined to its loop.
+ * A negated fence is one whose schema the sender lacks. The {@link ConnectionPlan} can pass a message to another loop. Confined to its loop.
  *
  * <p>An idle connection ends with a frame without messages in each direction. The node that opened it sends the first.
  * The acceptor answers and sends nothing more, so the opener can close it without losing a message.
@@ -40,6 +41,9 @@ public final class EngineTransport implements Network {
 
         void onPeerUnreachable(int nodeId, int loopIndex);
     }
+
+    /** In place of a destination loop: the sender's loop follows, because it is not that of the connection. */
+    private static final int OTHER_SENDER = -2;
 
     private static final long IDLE_TIMEOUT_SECONDS = 30;
     private static final int FRAME_PREFIX_BYTES = 2 * Long.BYTES;
@@ -54,9 +58,13 @@ public final class EngineTransport implements Network {
     private final Map<Connection, Handshake> connections = new HashMap<>();
     private final Set<Connection> outboundConnections = new HashSet<>();
     private final ByteWriter inputBuffer = new ByteWriter();
+    private final List<EngineTransport> transports;
     private ClusterState state;
+    private ConnectionPlan plan;
 
+    /** {@code transports} has one element for each loop by the time that a message is sent. */
     public EngineTransport(
+            List<EngineTransport> transports,
             EventLoop loop,
             int loopIndex,
             LocalMember member,
@@ -70,7 +78,9 @@ public final class EngineTransport implements Network {
         this.connector = connector;
         this.handshaker = handshaker;
         this.receiver = receiver;
+        this.transports = transports;
         this.state = state;
+        this.plan = new ConnectionPlan(state, member.nodeId(), member.identity().loopCount());
         var _ = loop.getIo()
                 .scheduleWithFixedDelay(
                         this::closeIdleConnections, IDLE_TIMEOUT_SECONDS, IDLE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
@@ -82,12 +92,28 @@ public final class EngineTransport implements Network {
             receiver.deliver(nodeId, loopIndex, Progress.NONE, destinationLoopIndex, message);
             return;
         }
+        EngineTransport carrier = transports.get(plan.selectLoopIndex(loopIndex, nodeId));
+        if (carrier == this) {
+            writeMessage(loopIndex, nodeId, destinationLoopIndex, message);
+        } else {
+            // A full queue loses the message, like a full socket.
+            var _ = carrier.loop.offer(() -> carrier.writeMessage(loopIndex, nodeId, destinationLoopIndex, message));
+        }
+    }
+
+    private void writeMessage(int senderLoopIndex, int nodeId, int destinationLoopIndex, Message message) {
         Peer peer = findPeer(nodeId);
         if (peer == null) {
             return;
         }
+        if (senderLoopIndex != loopIndex) {
+            peer.otherSenderMask |= 1L << senderLoopIndex;
+        }
         ByteWriter frame = peer.link.startMessage();
         if (frame != null) {
+            if (senderLoopIndex != loopIndex) {
+                frame.writeByte(OTHER_SENDER).writeByte(senderLoopIndex);
+            }
             MessageCodec.encode(message, frame.writeByte(destinationLoopIndex));
         }
     }
@@ -101,6 +127,7 @@ public final class EngineTransport implements Network {
     /** Installs a newer node directory, and disconnects the nodes that were removed or have a new address. */
     public void setState(ClusterState newState) {
         state = newState;
+        plan = new ConnectionPlan(newState, member.nodeId(), member.identity().loopCount());
         closeConnections(peer -> Handshaker.isRemoved(newState, peer.nodeId()));
         peers.values().removeIf(peer -> {
             Node node = newState.findNode(peer.nodeId);
@@ -179,9 +206,18 @@ public final class EngineTransport implements Network {
         }
         ByteReader messages = inputBuffer.clear().copyFrom(payload).toReader();
         while (messages.isReadable()) {
+            int senderLoopIndex = sender.loopIndex();
             int destinationLoopIndex = (byte) messages.readByte();
+            if (destinationLoopIndex == OTHER_SENDER) {
+                senderLoopIndex = messages.readByte();
+                if (senderLoopIndex >= sender.loopCount()) {
+                    throw new CorruptedFrameException(
+                            "senderLoopIndex " + senderLoopIndex + " is not below loopCount " + sender.loopCount());
+                }
+                destinationLoopIndex = (byte) messages.readByte();
+            }
             receiver.deliver(
-                    sender.nodeId(), sender.loopIndex(), progress, destinationLoopIndex, MessageCodec.decode(messages));
+                    sender.nodeId(), senderLoopIndex, progress, destinationLoopIndex, MessageCodec.decode(messages));
         }
     }
 
@@ -225,6 +261,9 @@ public final class EngineTransport implements Network {
         private final Link link;
         private int messageVersion = UNKNOWN_VERSION;
 
+        /** The other loops that have sent through the link since it was last unreachable. */
+        private long otherSenderMask;
+
         Peer(Node node) {
             nodeId = node.id();
             link = new Link(loop, connector, node.getAddress(), this);
@@ -265,6 +304,9 @@ public final class EngineTransport implements Network {
         @Override
         public void onUnreachable() {
             receiver.onPeerUnreachable(nodeId, loopIndex);
+            for (; otherSenderMask != 0; otherSenderMask &= otherSenderMask - 1) {
+                receiver.onPeerUnreachable(nodeId, Long.numberOfTrailingZeros(otherSenderMask));
+            }
         }
     }
 }

@@ -9,8 +9,8 @@ import io.rondo.membership.state.ClusterState;
 import io.rondo.protocol.Engine;
 import io.rondo.protocol.Settings;
 import io.rondo.protocol.api.CommandDecoder;
-import io.rondo.protocol.api.ExpiryRules;
 import io.rondo.protocol.api.DiskEvidence;
+import io.rondo.protocol.api.ExpiryRules;
 import io.rondo.protocol.host.Host;
 import io.rondo.protocol.host.LargeInputLocks;
 import io.rondo.protocol.host.LargeRowTokens;
@@ -83,7 +83,14 @@ public final class EngineGroup implements EngineTransport.Receiver, EngineDirect
         router = new MessageRouter(ranges, loops.size());
         for (int index = 0; index < loops.size(); index++) {
             EngineTransport transport = new EngineTransport(
-                    loops.get(index), index, member, environment.connector(), environment.handshaker(), this, state);
+                    transports,
+                    loops.get(index),
+                    index,
+                    member,
+                    environment.connector(),
+                    environment.handshaker(),
+                    this,
+                    state);
             Host host = new Host(
                     member.nodeId(),
                     member.getRun().incarnation(),

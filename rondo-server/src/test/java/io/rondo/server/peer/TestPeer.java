@@ -37,6 +37,7 @@ final class TestPeer implements EngineTransport.Receiver {
     final Queue<Delivery> deliveries = new ConcurrentLinkedQueue<>();
     final Queue<byte[]> controlMessages = new ConcurrentLinkedQueue<>();
     final Set<Integer> unreachableNodeIds = ConcurrentHashMap.newKeySet();
+    final Set<Integer> notifiedLoopIndexes = ConcurrentHashMap.newKeySet();
     final CompletableFuture<Throwable> failure = new CompletableFuture<>();
     final AtomicLong durableOffset = new AtomicLong();
     final AtomicLong storedFenceVersion = new AtomicLong();
@@ -94,7 +95,8 @@ final class TestPeer implements EngineTransport.Receiver {
                 schemaFence);
         handshaker.setMember(member);
         for (int index = 0; index < loops.size(); index++) {
-            transports.add(new EngineTransport(loops.get(index), index, member, connector, handshaker, this, newState));
+            transports.add(new EngineTransport(
+                    transports, loops.get(index), index, member, connector, handshaker, this, newState));
         }
         acceptor.setEngineTransports(transports);
     }
@@ -157,6 +159,7 @@ final class TestPeer implements EngineTransport.Receiver {
     @Override
     public void onPeerUnreachable(int nodeId, int loopIndex) {
         unreachableNodeIds.add(nodeId);
+        notifiedLoopIndexes.add(loopIndex);
     }
 
     private static void runOn(EventLoop loop, Runnable task) {

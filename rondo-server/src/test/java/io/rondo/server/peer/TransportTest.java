@@ -26,6 +26,7 @@ import io.rondo.server.disk.InvalidDiskException;
 import io.rondo.server.peer.TestPeer.Delivery;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -84,6 +85,36 @@ class TransportTest {
         assertThat(first.askPeer(createNode(2, second))).isEmpty();
         assertThat(first.failure).isNotDone();
         assertThat(second.failure).isNotDone();
+    }
+
+    @Test
+    void loopsShareOneConnectionToANodeWithoutACommonRange() throws IOException, InterruptedException {
+        second.stop();
+        second = new TestPeer(3);
+        List<Node> nodes = new ArrayList<>(List.of(createNode(1, first), createNode(2, second)));
+        for (int nodeId = 3; nodeId <= 3 * ConnectionPlan.CONNECTIONS_PER_LOOP; nodeId++) {
+            NodeDescriptor descriptor = nodes.getFirst().descriptor().withAddress(new Address("unused", nodeId));
+            nodes.add(new Node(nodeId, new UUID(0, nodeId), descriptor, NodeState.ACTIVE));
+        }
+        state = createState(CLUSTER_ID, createNode(1, first)).withNodes(nodes);
+        joinBoth();
+
+        for (int loop = 0; loop < 3; loop++) {
+            first.send(loop, 2, List.of(PING));
+        }
+        await().until(() -> second.deliveries.size() == 3);
+        for (int loop = 0; loop < 3; loop++) {
+            second.send(loop, 1, List.of(PING));
+        }
+        await().until(() -> first.deliveries.size() == 3);
+
+        for (TestPeer peer : List.of(first, second)) {
+            assertThat(peer.deliveries).map(Delivery::senderLoopIndex).containsExactlyInAnyOrder(0, 1, 2);
+            assertThat(IntStream.range(0, 3).map(peer::getConnectionCount)).containsExactly(1, 0, 0);
+        }
+        second.stop();
+        await().until(() -> first.notifiedLoopIndexes.size() == 3);
+        second = new TestPeer(1);
     }
 
     @Test
