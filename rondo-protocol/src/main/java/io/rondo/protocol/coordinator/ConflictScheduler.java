@@ -25,9 +25,6 @@ import java.util.Queue;
  */
 final class ConflictScheduler {
 
-    /** A command may start before an older one whose replica set has more than this multiple of its timeout. */
-    private static final int OVERTAKING_TIMEOUT_RATIO = 2;
-
     /** @param requests oldest first, and never empty */
     private record Backlog(Shards shards, ArrayDeque<Request> requests) {
         static final Comparator<Backlog> ARRIVAL_ORDER =
@@ -100,7 +97,7 @@ final class ConflictScheduler {
             return;
         }
         Shards shards = findSlowestShards(request.command.getTokens());
-        if (!tryDispatchRequest(request, shards, backlogs.isEmpty())) {
+        if (!backlogs.isEmpty() || !tryDispatchRequest(request, shards)) {
             backlogs.computeIfAbsent(shards, _ -> new Backlog(shards, new ArrayDeque<>()))
                     .requests()
                     .add(request);
@@ -152,17 +149,13 @@ final class ConflictScheduler {
         }
     }
 
-    /** Takes commands in arrival order. They overtake only those of much slower replica sets, or a burst would starve behind new ones. */
+    /** Takes the oldest command of the replica sets that can start one. */
     private void examineBacklogs() {
         Queue<Backlog> candidates = new PriorityQueue<>(Backlog.ARRIVAL_ORDER);
         candidates.addAll(backlogs.values());
-        long minStoppedTimeoutMicros = Long.MAX_VALUE;
         while (!candidates.isEmpty()) {
             Backlog backlog = candidates.remove();
-            long timeoutMicros = batcher.roundTrips.getTimeoutMicros(backlog.shards());
-            boolean mayStart = timeoutMicros < minStoppedTimeoutMicros / OVERTAKING_TIMEOUT_RATIO;
-            if (!tryDispatchRequest(backlog.requests().element(), backlog.shards(), mayStart)) {
-                minStoppedTimeoutMicros = Math.min(minStoppedTimeoutMicros, timeoutMicros);
+            if (!tryDispatchRequest(backlog.requests().element(), backlog.shards())) {
                 continue;
             }
             backlog.requests().remove();
@@ -175,14 +168,14 @@ final class ConflictScheduler {
         }
     }
 
-    /** Returns whether {@code request} was refused, batched, blocked or started. The last two require {@code mayStart}. */
-    private boolean tryDispatchRequest(Request request, Shards shards, boolean mayStart) {
+    /** Returns whether {@code request} was refused, batched, blocked or started. */
+    private boolean tryDispatchRequest(Request request, Shards shards) {
         long[] tokens = request.command.getTokens();
         if (scheduler.getNowMicros() >= request.deadlineMicros) {
             request.refuse();
         } else if (contendedTokens.containsAny(tokens)) {
             batchRequest(request);
-        } else if (!mayStart || isBlockedLimitReached(shards) || !window.tryMakeRoom(shards)) {
+        } else if (isBlockedLimitReached(shards) || !window.tryMakeRoom(shards)) {
             return false;
         } else if (isClaimed(tokens)) {
             blockRequest(request, shards);

@@ -9,6 +9,8 @@ import org.jspecify.annotations.Nullable;
 public record CommandResults(int senderIncarnation, int receiverIncarnation, boolean isAccepting, List<Entry> entries)
         implements Message.Reply {
     /**
+     * The fate of one command.
+     *
      * @param result null if the command has failed
      * @param hasTimedOut whether a failed command may have been applied
      * @param contendedTokens the tokens of the command that the sender considers contended, in the group of {@code homeToken}

@@ -19,7 +19,7 @@ public record ForwardedCommands(
         long expiryMicros,
         List<Entry> entries)
         implements Message.ForTokens, Message.Request {
-    /** @param remainingMicros the time until the deadline of the request */
+    /** One command, whose deadline is {@code remainingMicros} away. */
     public record Entry(long sequence, long remainingMicros, long schemaVersion, byte[] command) {}
 
     @Override

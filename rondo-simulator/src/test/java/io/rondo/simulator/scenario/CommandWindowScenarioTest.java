@@ -51,21 +51,6 @@ class CommandWindowScenarioTest {
     }
 
     @Test
-    void commandDoesNotOvertakeTheBacklogOfAnEquallyFastReplicaSet() {
-        IntStream.rangeClosed(1, 6)
-                .forEach(nodeId -> scenario.getMachine(nodeId).setExtraSyncMicros(2 * MILLISECOND));
-        for (int index = 0; index < 20; index++) {
-            scenario.awaitSuccess(scenario.append(7, TOKEN_A2, TOKEN_B));
-        }
-        List<Operation> burst = submitBurst(TOKEN_A, TOKEN_A + BURST_COUNT);
-        scenario.runFor(MILLISECOND / 2);
-
-        scenario.awaitSuccess(scenario.append(7, TOKEN_B, TOKEN_B + 1));
-
-        assertThat(burst.subList(0, BURST_COUNT / 2)).allMatch(Operation::isSuccessful);
-    }
-
-    @Test
     void fourConflictsCloseTheWindow() {
         IntStream.of(1, 2, 3).forEach(nodeId -> scenario.getMachine(nodeId).setExtraSyncMicros(2 * MILLISECOND));
         List<Operation> writes = IntStream.range(0, 40)

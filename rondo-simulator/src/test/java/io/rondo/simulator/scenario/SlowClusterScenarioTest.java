@@ -160,7 +160,7 @@ class SlowClusterScenarioTest {
         Operation write = scenario.append(7, TOKEN_B, TOKEN_B + 1);
         scenario.runFor(300 * MILLISECOND);
 
-        KnownBug.expectFailure("U33", () -> assertThat(write.isSuccessful()).isTrue());
+        assertThat(write.isSuccessful()).isTrue();
     }
 
     @Test
