@@ -81,7 +81,7 @@ public final class GroupIndex {
     }
 
     /**
-     * A write that replaces a cached row must list its token too, because a compaction may have removed that row from the files.
+     * Lists the tokens of new rows, and schedules a check of those that have lost one.
      *
      * @param mayAddBytes false if the writes only replace rows, so that they do not count toward the size of their segment
      */

@@ -17,6 +17,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.SymbolLookup;
 import java.lang.invoke.MethodHandles;
 import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Options;
@@ -64,6 +65,9 @@ final class CompactionFilters implements AutoCloseable {
 
     private volatile RowFilter filter = RowFilter.NONE;
     private volatile boolean isEnabled;
+
+    /** A bit for each group of which a row was removed. Groups share the 64 bits. */
+    private final AtomicLong removedGroupMask = new AtomicLong();
 
     /** @param failureListener gets what the filter throws; the row is then kept */
     CompactionFilters(BackgroundBudget budget, Consumer<Throwable> failureListener) {
@@ -178,11 +182,11 @@ final class CompactionFilters implements AutoCloseable {
             return KEEP;
         }
         try {
-            MemorySegment keptValue = FilteredValue.filterValue(
-                    filter,
-                    FilteredValue.copyBytes(ALL_MEMORY, keyAddress, keyLength),
-                    ALL_MEMORY.asSlice(valueAddress, valueLength));
+            byte[] key = FilteredValue.copyBytes(ALL_MEMORY, keyAddress, keyLength);
+            MemorySegment keptValue =
+                    FilteredValue.filterValue(filter, key, ALL_MEMORY.asSlice(valueAddress, valueLength));
             if (keptValue == null) {
+                recordRemoval(key);
                 return REMOVE;
             }
             if (keptValue.byteSize() != valueLength) {
@@ -194,6 +198,18 @@ final class CompactionFilters implements AutoCloseable {
             failureListener.accept(e);
         }
         return KEEP;
+    }
+
+    private void recordRemoval(byte[] key) {
+        if (Keys.getGroup(key) != Keys.NO_GROUP && !mayHaveRemovedRow(key)) {
+            removedGroupMask.getAndUpdate(mask -> mask | (1L << Keys.getGroup(key)));
+        }
+    }
+
+    /** False if no compaction since the start has removed a row of the group of {@code key}. */
+    boolean mayHaveRemovedRow(byte[] key) {
+        long mask = removedGroupMask.get();
+        return mask != 0 && (mask & (1L << Keys.getGroup(key))) != 0;
     }
 
     private MemorySegment copyToBuffer(MemorySegment value) {

@@ -46,6 +46,7 @@ public final class LoopRowStore implements RowStore {
     private final RowSnapshots snapshots;
     private final BlockExporter exporter;
     private final GroupIndex groupIndex;
+    private final CompactionFilters compactionFilters;
 
     /** At most one for each copy in progress, in the order of their sequences. */
     private final ArrayDeque<FlushWaiter> flushWaiters = new ArrayDeque<>();
@@ -71,6 +72,7 @@ public final class LoopRowStore implements RowStore {
         this.diskSpace = diskSpace;
         this.host = host;
         this.loopIndex = loopIndex;
+        compactionFilters = database.getGuardedDatabase().getOptions().getFilters();
         fullBytes = options.writeBufferBytes();
         backlogBytes = fullBytes + Math.max(fullBytes / 8, MIN_BACKLOG_MARGIN_BYTES);
         Watermark watermark = database.getWatermark(loopIndex);
@@ -99,7 +101,10 @@ public final class LoopRowStore implements RowStore {
             return;
         }
         buffers.addChange(journalPosition, writes);
-        groupIndex.apply(writes, cache.apply(writes));
+        boolean mayAddRows = cache.apply(writes);
+        if (mayAddRows || mayReplaceRemovedRow(writes)) {
+            groupIndex.apply(writes, mayAddRows);
+        }
         if (!getDamage().isEmpty()) {
             markRepaired(writes);
         }
@@ -107,6 +112,16 @@ public final class LoopRowStore implements RowStore {
             flushFullBuffer();
             scheduleDetachment();
         }
+    }
+
+    /** The cache can hold a row that a compaction has removed, and whose token has therefore left the index. */
+    private boolean mayReplaceRemovedRow(List<Write> writes) {
+        for (int index = 0; index < writes.size(); index++) {
+            if (compactionFilters.mayHaveRemovedRow(writes.get(index).key())) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private void checkChange(long journalPosition, List<Write> writes) {
