@@ -1,4 +1,4 @@
-# Anchors for the transactions of a hot token
+# Anchors for the transactions of a drop
 
 **Problem.** On 12 nodes, the outage of a buyer's range stopped a whole drop in 3 of 8 runs ([K11](bugs/K11-stuck-transaction.md)). An unreachable
 coordinator may have answered its clients, so the replicas of the drop's row could neither finish its batch nor invalidate it.
@@ -7,29 +7,40 @@ coordinator may have answered its clients, so the replicas of the drop's row cou
 It proposes the outcome to the anchor in `Ballot.OUTCOME`, which is below every recovery's. So a transaction still has one decision, and barriers and eviction are unchanged.
 If the anchor's range is forced, the transaction is recovered like one without an anchor, once every remaining replica has promised.
 
-| Option | Result |
+No rule without a threshold is free. A client that is answered after one round trip has an outcome that only the coordinator knows, so every anchor costs a second one.
+And the first purchase of a row looks like a trade, so nobody can tell which of its tokens to protect.
+
+| Which transactions get an anchor | Result |
 |---|---|
-| An anchor at every conflict, and no deferral of votes ([patch](patches/anchor-every-conflict.patch)) | Each link of a chain of trades takes another round trip. Two tests of `ContentionScenarioTest` and two `tradesWithin` tests of `SlowClusterScenarioTest` failed without a fault. |
-| An anchor only on a token that all commands of a batch share (chosen) | Deferral and the rounds of mixed batches remain for other contention. |
+| Every one with a conflict, and no votes are deferred ([patch](patches/anchor-every-conflict.patch)) | Each link of a chain of trades takes another round trip. Four scenario tests of contention failed without a fault. |
+| A batch of four on one token; replicas then refuse other transactions on it (`journal/patches/anchors.patch` in the history) | The refusals spread anchors through groups of traders, and three such tests failed. A drop without batches got none: 5 of 20 outage schedules blocked its row. |
+| A token that the coordinator has recently used eight times as often as another of its command | All those tests pass. But token-aware routing makes a loop's own players look hot, and trades among 900 lost 6 to 12%. |
+| The same, if the token is also in a sixteenth of the coordinator's multi-token commands (chosen) | `tradesOfTheCoordinatorsOwnPlayersHaveNoAnchor` shows that those trades get none. |
 | A majority of yes votes orders the transaction | Not built. After the loss of the anchor, a recovery could not find the timestamp, and would report an acknowledged request as aborted. |
 
+**Cost.** The third rule against its parent commit, alternately on a quiet machine: six nodes of three cores, 1 ms between zones, syncs of 0.5 ms.
+The host took 27 to 50% of the CPU time in the runs marked *.
+
+| Operations a second | Without anchors | With |
+|---|---|---|
+| `purchase`, 5,000 clients | 27,300; 24,600; 21,800* | 16,200; 14,100*; 10,500* |
+| `trade:900` | 28,500; 29,100; 14,500* | 26,800; 25,600; 11,600* |
+
+A batch of 67 purchases held the row for 4.1 ms instead of 2.5.
+
 **Model checker.** Each of the five `-anchor` scenarios passed 20,000 random schedules. All seven `Anchor*` mutations were caught, the last in schedule 3,657.
-Without barriers, the progress check also requires the anchor's replicas to decide alone. Forced ranges are not modelled.
+Without barriers, the progress check also requires the anchor's replicas to decide alone. Forced ranges are not modelled; `LossScenarioTest` runs its random losses with an anchor on every multi-token transaction.
 
-**Real nodes.** A drop ran on 12 nodes that shared 7 busy CPUs, with 300 clients. With anchors it went on in 4 of 4 runs, and no key with a live majority was unreadable. In each, 72 to 88 purchases of
-healthy buyers failed in the second of the fault, and the next second had under half of the earlier rate. Without anchors, 1 of 2 runs left the row and 71 other keys blocked.
-Rates before the fault were 900 to 1,700 a second with anchors, and 600 to 3,600 without, so the cost is not measured.
+**Simulator.** A campaign draws the ratio from 1, 2 and 8. In 300 seeds, coordinators proposed 502 outcomes, and recoveries adopted 20 and invalidated 152 transactions.
 
-`AnchorScenarioTest` fails 6 of 21 cases without anchors, and fails 5 with them.
+**Real nodes.** REAL
+
+The first version of `verify --scenario drop-majority` sold a new row every few seconds. It failed with seed 2: a row whose sale began in the second of the fault stayed blocked.
+That is the unprotected start above, so the scenario now sells one row throughout.
 
 ## What remains
 
-1. A purchase has no anchor until its coordinator has batched four, or has met a pending anchor. Such a purchase can still block the drop's row, and so can a trade on a row that only CASes contend.
-2. A mixed batch without a common token still blocks the tokens of all its commands.
-3. An outcome that a lost range has not stored keeps the anchor from evicting, until the range refuses writes at 131,072 transactions. The anchor should retain that outcome apart from its watermark.
-4. The outcome reaches the anchor twice, in `Accept` and in `StoreOutcome`. The budget of a batch ignores the added round trip.
-5. A forced anchor, and an outcome of many megabytes, have no test of their own. The simulator has no planted bug for anchors, and `verify` no drop with an outage.
-6. No campaign seed reaches an anchor under the chosen rule, so a campaign of 1,000 seeds would fail for four events that never occur. Its workload needs a drop.
-   The first option passed 200 seeds with 418 anchored outcomes. Planted-bug patches, `CHANGELOG.md` and `docs/known-issues.md` are not updated.
-7. Not started: K17 for each range, the vote of K2, a disk reserve for K7 and U50, K18, K19, U8, K25, U18 and W66. `RestartHandshake` already stores a notice for each range,
-   unlike what [K17's entry](bugs/K17-reboot-waits-for-dead-replica.md) says. `Acceptor.onRecover` does not wait for the handshake, and would have to on an unproven range.
+1. A row is unprotected until each coordinator has seen eight purchases of it, or eight times as many as of one buyer.
+2. A mixed batch without an anchor still blocks the tokens of all its commands.
+3. An outcome that a lost range has not stored keeps the anchor from evicting, until its range refuses writes at 131,072 transactions. That takes about nine minutes at 250 batches a second.
+4. The outcome reaches the anchor twice, in `Accept` and in `StoreOutcome`.

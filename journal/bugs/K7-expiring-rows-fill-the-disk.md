@@ -36,3 +36,4 @@ Passes after growth read up to five times the size of a bulk load. One message t
 
 **In 0.7.0** a `ReserveFile` holds the floor and the journal's margin, and is deleted when free space falls below the floor. A disk that other files have filled is then under high pressure, not critical. `FullDiskTest` shows it. The file counts as free space, so it costs no
 capacity. The expected failure remains for a writer that also takes the released space: a process cannot keep space that it has freed, short of a quota.
+On three real nodes whose disks another file had filled ([script](../scripts/fill-disks)), 2,000 of 2,000 deletions succeeded, against none before. Reads of expired rows succeeded with both builds.

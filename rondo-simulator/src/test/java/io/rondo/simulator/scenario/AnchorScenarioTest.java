@@ -14,6 +14,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A drop on token A. Half of the buyers are in the range of B. Node 7 replicates nothing. */
 class AnchorScenarioTest {
@@ -36,6 +37,24 @@ class AnchorScenarioTest {
         scenario.awaitSuccess(scenario.append(2, TOKEN_A, TOKEN_A + 1));
         IntStream.rangeClosed(0, BUYER_COUNT)
                 .forEach(index -> scenario.awaitSuccess(scenario.read(3, TOKEN_A + index)));
+        scenario.finish();
+    }
+
+    /** The drops on A and B have the same buyers, and more purchases than single transactions can serve. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3, 4, 5})
+    void dropOutlivesTheOutageOfAnotherDrop(int seed) {
+        IntStream.rangeClosed(1, 7)
+                .forEach(nodeId -> scenario.getMachine(nodeId).setExtraSyncMicros(5 * MILLISECOND));
+        SplittableRandom random = new SplittableRandom(seed);
+        for (int index = 0; index < 1000; index++) {
+            scenario.append(2 + index % 2, random.nextBoolean() ? TOKEN_A : TOKEN_B, TOKEN_A + random.nextInt(1, 50));
+            scenario.runFor(MILLISECOND / 2);
+        }
+        IntStream.of(4, 5).forEach(scenario::crash);
+        scenario.runFor(2 * SECOND);
+
+        scenario.awaitSuccess(scenario.append(2, TOKEN_A, TOKEN_A + BUYER_COUNT));
         scenario.finish();
     }
 
