@@ -17,7 +17,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Node 3 is alone in its zone, and so replicates every range. Its machine reboots while one of the four other nodes is dead. */
 class RebootIT {
-    /** @param peerNumbers the replicas besides node 3 */
+    /** A row, with its replicas besides node 3. */
     private record Item(int id, List<Integer> peerNumbers) {}
 
     @Test

@@ -7,6 +7,7 @@ import io.rondo.protocol.txn.Definition;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalLong;
 
 /**
  * Selects the anchor of a transaction from the recent multi-token commands of this engine. An anchor costs a round trip and protects one
@@ -50,22 +51,36 @@ final class AnchorSelector {
             }
         }
         int anchorIndex = Definition.NO_ANCHOR;
-        int anchorUseCount = (commandCount + previousCommandCount) / MAX_COMMANDS_PER_USE;
+        int anchorUseCount = 0;
         for (Request request : batch) {
-            long[] commandTokens = request.command.getTokens();
-            int minUseCount = Integer.MAX_VALUE;
-            for (long token : commandTokens) {
-                minUseCount = Math.min(minUseCount, getUseCount(token));
-            }
-            for (long token : commandTokens) {
-                int useCount = getUseCount(token);
-                if (useCount > anchorUseCount && useCount / minUseCount >= settings.anchorUseRatio()) {
-                    anchorUseCount = useCount;
-                    anchorIndex = Arrays.binarySearch(tokens, token);
-                }
+            OptionalLong token = findAnchorToken(request);
+            if (token.isPresent() && getUseCount(token.getAsLong()) > anchorUseCount) {
+                anchorUseCount = getUseCount(token.getAsLong());
+                anchorIndex = Arrays.binarySearch(tokens, token.getAsLong());
             }
         }
         return anchorIndex;
+    }
+
+    /** The token that {@code request} needs as the anchor of its transaction, by the commands counted so far. */
+    OptionalLong findAnchorToken(Request request) {
+        long[] tokens = request.command.getTokens();
+        if (tokens.length == 1) {
+            return OptionalLong.empty();
+        }
+        long busiestToken = tokens[0];
+        int maxUseCount = 0;
+        int minUseCount = Integer.MAX_VALUE;
+        for (long token : tokens) {
+            int useCount = getUseCount(token);
+            busiestToken = useCount > maxUseCount ? token : busiestToken;
+            maxUseCount = Math.max(maxUseCount, useCount);
+            minUseCount = Math.min(minUseCount, useCount);
+        }
+        return maxUseCount > (commandCount + previousCommandCount) / MAX_COMMANDS_PER_USE
+                        && maxUseCount / Math.max(1, minUseCount) >= settings.anchorUseRatio()
+                ? OptionalLong.of(busiestToken)
+                : OptionalLong.empty();
     }
 
     /** Whether every node replicates {@code token}, so that no range can fail without it. */

@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import it.unimi.dsi.fastutil.longs.LongSets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 
 /** Collects the requests of one transaction up to its limits, with the read-only ones ahead of the writes. */
 final class BatchBuilder {
@@ -25,6 +26,7 @@ final class BatchBuilder {
     private LongSet tokens = LongSets.emptySet();
 
     private int readOnlyCount;
+    private OptionalLong anchorToken = OptionalLong.empty();
 
     BatchBuilder(int maxCommandCount, long budgetMicros) {
         this.requests = new ArrayList<>(maxCommandCount);
@@ -45,7 +47,13 @@ final class BatchBuilder {
         return requests.isEmpty() || requests.getFirst().hasReplicaSetsOf(request);
     }
 
-    void add(Request request) {
+    /** A transaction has one anchor, whose outage would block the row of another drop in its batch. */
+    boolean acceptsAnchor(OptionalLong token) {
+        return token.isEmpty() || anchorToken.isEmpty() || token.equals(anchorToken);
+    }
+
+    void add(Request request, OptionalLong requestAnchorToken) {
+        anchorToken = anchorToken.isPresent() ? anchorToken : requestAnchorToken;
         requests.add(request.command.isReadOnly() ? readOnlyCount++ : requests.size(), request);
         byteCount += request.encoded.length;
         if (request.command.getTokens().length > 1 && maxCommandCount > 1) {

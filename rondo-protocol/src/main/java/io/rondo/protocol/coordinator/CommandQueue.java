@@ -15,6 +15,7 @@ import it.unimi.dsi.fastutil.longs.LongSets;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.stream.LongStream;
 
 /**
@@ -251,6 +252,7 @@ final class CommandQueue implements Proposal.Listener {
         List<Request> excluded = new ArrayList<>(0);
         while (!waiting.isEmpty() && batch.hasRoomFor(waiting.element())) {
             Request request = waiting.remove();
+            OptionalLong anchorToken = batcher.coordinator.anchors.findAnchorToken(request);
             Capacity.Turn turn = hasExecutedLast || request.hasWaited ? Capacity.Turn.GRANTED : Capacity.Turn.LAST;
             Bottleneck bottleneck = batcher.capacity.findWriteBottleneck(request.command, request.encoded.length, turn);
             if (request.schemaVersion < batcher.schemaFence.getAsLong()) {
@@ -263,7 +265,7 @@ final class CommandQueue implements Proposal.Listener {
                     releaseClaims(request);
                 }
                 batcher.admission.holdOrRefuse(request, bottleneck);
-            } else if (request.hasAnyToken(excludedTokens)) {
+            } else if (request.hasAnyToken(excludedTokens) || !batch.acceptsAnchor(anchorToken)) {
                 excluded.add(request);
             } else if (!mayMix && !batch.hasReplicaSetsOf(request)) {
                 isMixing = true;
@@ -271,7 +273,7 @@ final class CommandQueue implements Proposal.Listener {
             } else {
                 request.hasWaited = false;
                 request.leaseBytes();
-                batch.add(request);
+                batch.add(request, anchorToken);
             }
         }
         while (!excluded.isEmpty()) {

@@ -51,7 +51,7 @@ public final class Coordinator {
     final Resolver resolver;
     private final RestartHandshake handshake;
     final Capacity capacity;
-    private final AnchorSelector anchors;
+    final AnchorSelector anchors;
     private final Map<TxnId, Proposal> proposals = new HashMap<>();
     /** The highest fence or watermark that a replica has reported, by range. It matters when this node's clock is behind. */
     private final Int2LongMap knownFencesMicros = new Int2LongOpenHashMap();

@@ -12,7 +12,7 @@ import java.util.List;
 public record SurveyReply(
         int range, int incarnation, long fenceMicros, int fenceEpoch, Bound watermark, List<Entry> entries)
         implements Message.Reply, Message.Durable {
-    /** @param micros the highest timestamp that the replica has witnessed for the transaction */
+    /** One transaction on one token. {@code micros} is the highest timestamp that the replica has witnessed for it. */
     public record Entry(TxnRef ref, long micros, Ballot promised, boolean isApplied) {
         void writeTo(ByteWriter buffer) {
             TxnCodec.writeRef(buffer, ref);

@@ -40,7 +40,7 @@ class AnchorScenarioTest {
         scenario.finish();
     }
 
-    /** The drops on A and B have the same buyers, and more purchases than single transactions can serve. */
+    /** The drop on A and the larger one on B have the same buyers, and more purchases than single transactions can serve. */
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 2, 3, 4, 5})
     void dropOutlivesTheOutageOfAnotherDrop(int seed) {
@@ -48,7 +48,7 @@ class AnchorScenarioTest {
                 .forEach(nodeId -> scenario.getMachine(nodeId).setExtraSyncMicros(5 * MILLISECOND));
         SplittableRandom random = new SplittableRandom(seed);
         for (int index = 0; index < 1000; index++) {
-            scenario.append(2 + index % 2, random.nextBoolean() ? TOKEN_A : TOKEN_B, TOKEN_A + random.nextInt(1, 50));
+            scenario.append(2 + index % 2, random.nextInt(3) == 0 ? TOKEN_A : TOKEN_B, TOKEN_A + random.nextInt(1, 50));
             scenario.runFor(MILLISECOND / 2);
         }
         IntStream.of(4, 5).forEach(scenario::crash);
