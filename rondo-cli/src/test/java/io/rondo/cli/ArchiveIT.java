@@ -102,6 +102,7 @@ class ArchiveIT {
                 try (CqlSession session = source.connect(2)) {
                     runAdmin(source, "archive start " + archiveOptions);
                     workload.createRows(session);
+                    session.execute("ALTER TABLE game.wallets WITH cdc = true");
                     workload.runTradesDuring(session, () -> {
                         server.killProcess();
                         await().atMost(TestCluster.TIMEOUT)
@@ -120,6 +121,13 @@ class ArchiveIT {
                                     .isAfter(marks.getFirst().time()));
                 }
             }
+            TestCluster.CommandResult feed =
+                    TestCluster.runRondo(("changes --table game.wallets " + archiveOptions).split(" ", -1));
+            assertThat(feed.err()).isEmpty();
+            assertThat(feed.out())
+                    .contains(marks.getFirst().earlierTrades().stream()
+                            .map(trade -> trade.requestId().toString())
+                            .toList());
             try (TestCluster target = startTarget("--nodes 3" + nodeOptions)) {
                 assertThat(tryAdmin(target, "restore --location s3://" + S3Server.BUCKET + "/game")
                                 .err())

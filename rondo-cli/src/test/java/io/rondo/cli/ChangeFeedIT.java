@@ -1,5 +1,6 @@
 package io.rondo.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -99,6 +100,11 @@ class ChangeFeedIT {
                         .lines()
                         .forEach(line -> session.execute(
                                 line.replace("$id", Uuids.timeBased().toString())));
+                session.execute("CREATE TABLE game.bank (player int PRIMARY KEY, coins bigint) WITH cdc = true");
+                session.execute("INSERT INTO game.bank (player, coins) VALUES (1, 100)");
+                session.execute(
+                        "BEGIN BATCH UPDATE game.bank SET coins = 70 WHERE player = 1; UPDATE game.bank SET coins = 30 WHERE player = 2; APPLY BATCH");
+                session.execute("DELETE FROM game.bank WHERE player = 2");
                 workload.runTradesDuring(session, () -> {
                     workload.awaitFurtherTrades(200);
                     cluster.run("kill --node 3");
@@ -115,6 +121,7 @@ class ChangeFeedIT {
         }
         checkCommand();
         checkTrades();
+        checkCoinAudit();
         checkGapIsReported(firstSegments.size());
     }
 
@@ -194,6 +201,21 @@ class ChangeFeedIT {
         }
     }
 
+    private void checkCoinAudit() throws IOException, InterruptedException {
+        Process audit = new ProcessBuilder(
+                        ProcessHandle.current().info().command().orElseThrow(),
+                        "-cp",
+                        System.getProperty("java.class.path"),
+                        "../examples/CoinAudit.java",
+                        getLocation(),
+                        "game.bank")
+                .redirectError(ProcessBuilder.Redirect.DISCARD)
+                .start();
+        assertThat(audit.inputReader(UTF_8).lines().map(line -> line.replaceAll(".*: ", "")))
+                .containsExactly("+100", "-30", "70");
+        assertThat(audit.waitFor()).isZero();
+    }
+
     private List<Path> listSegmentsOfFirstNode() throws IOException {
         try (ObjectStore store = ObjectStores.open(getLocation())) {
             return store.list(SegmentKey.formatNodePrefix(1)).stream()
@@ -205,7 +227,7 @@ class ChangeFeedIT {
     /** The first {@code keptCount} segments complete the base copy of the schema. */
     private void checkGapIsReported(int keptCount) throws IOException {
         List<Path> segments = listSegmentsOfFirstNode();
-        for (Path segment : segments.subList(keptCount, keptCount + 2)) {
+        for (Path segment : segments.subList(keptCount, keptCount + 4)) {
             Files.delete(segment);
         }
         TestCluster.CommandResult result = runChanges("other-cursor");
@@ -213,7 +235,7 @@ class ChangeFeedIT {
         assertThat(result.err()).contains("lacks the changes from", "is missing", "--from");
 
         // The last segment need not continue every range, so there may be no time for --from.
-        for (Path segment : segments.subList(keptCount + 2, segments.size() - 1)) {
+        for (Path segment : segments.subList(keptCount + 4, segments.size() - 1)) {
             Files.delete(segment);
         }
         result = runChanges("third-cursor");

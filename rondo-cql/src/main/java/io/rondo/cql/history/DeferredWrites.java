@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 public final class DeferredWrites implements Workspace {
     private final Workspace workspace;
     private final List<Write> writes = new ArrayList<>(1);
-    private final List<Change> changes = new ArrayList<>(0);
+    private List<Change> changes = List.of();
 
     public DeferredWrites(Workspace workspace) {
         this.workspace = workspace;
@@ -29,7 +29,9 @@ public final class DeferredWrites implements Workspace {
     }
 
     void applyWrites() {
-        changes.forEach(workspace::addChange);
+        for (int index = 0; index < changes.size(); index++) {
+            workspace.addChange(changes.get(index));
+        }
         for (int index = 0; index < writes.size(); index++) {
             workspace.write(writes.get(index));
         }
@@ -81,6 +83,7 @@ public final class DeferredWrites implements Workspace {
 
     @Override
     public void addChange(Change change) {
+        changes = changes.isEmpty() ? new ArrayList<>() : changes;
         changes.add(change);
     }
 

@@ -18,6 +18,7 @@ import org.slf4j.LoggerFactory;
 final class Archiver {
     private static final Logger LOGGER = LoggerFactory.getLogger(Archiver.class);
     private static final Duration INTERVAL = Duration.ofSeconds(1);
+    private static final Duration SEAL_INTERVAL = Duration.ofMillis(500);
     private static final Duration UPLOAD_INTERVAL = Duration.ofMillis(100);
     private static final Duration FLUSH_TIMEOUT = Duration.ofSeconds(10);
 
@@ -49,13 +50,13 @@ final class Archiver {
         SegmentMerger merger =
                 new SegmentMerger(context.archive(), context.directory().resolve("merge.tmp"));
         long maxSequenceCount = context.config().options().retentionMicros()
-                / TimeUnit.MICROSECONDS.convert(INTERVAL)
+                / TimeUnit.MICROSECONDS.convert(SEAL_INTERVAL)
                 / MIN_SEGMENTS_PER_RETENTION;
-        startTask("seal", INTERVAL, logWriter::sealIntervals);
+        startTask("seal", SEAL_INTERVAL, logWriter::sealIntervals);
         startTask("upload", UPLOAD_INTERVAL, logWriter::uploadSegments);
         startTask(
                 "merge",
-                INTERVAL.multipliedBy(SegmentMerger.FAN_IN / 2),
+                SEAL_INTERVAL.multipliedBy(SegmentMerger.FAN_IN / 2),
                 () -> merger.mergeSegments(context.nodeId(), maxSequenceCount));
         startTask("base", INTERVAL, new BaseWriter(context, baseThrottle)::writeRequestedBases);
         startTask("survey", INTERVAL, surveyor::surveyIfDue);
