@@ -77,10 +77,30 @@ public final class ClusterCommand extends FaultCommands {
     void addNodes(
             @Mixin DirectoryOption directory,
             @Option(names = "--nodes", defaultValue = "1", paramLabel = "N", description = "The number of new nodes.")
-                    int count)
+                    int count,
+            @Option(
+                            names = "--set",
+                            paramLabel = "KEY=VALUE",
+                            description = "A key of the new nodes' configuration, such as weight.")
+                    @Nullable
+                    Map<String, String> overrides,
+            @Option(
+                            names = "--replace",
+                            paramLabel = "N",
+                            description = "The node, live or dead, that one new node replaces.")
+                    @Nullable
+                    Integer replacedNumber)
             throws IOException, InterruptedException {
         ClusterLayout.checkNodeCount(count);
-        List<LocalNode> added = directory.openCluster().add(count);
+        if (replacedNumber != null && count != 1) {
+            throw new CommandException("--nodes must be 1 with --replace: " + count);
+        }
+        Map<String, String> settings = Objects.requireNonNullElse(overrides, Map.of());
+        StartCommand.checkSettings(settings);
+        LocalCluster cluster = directory.openCluster();
+        List<LocalNode> added = replacedNumber == null
+                ? cluster.add(count, settings)
+                : cluster.replace(cluster.getNode(replacedNumber), settings);
         spec.commandLine().getOut().println("Added " + String.join(",", LocalCluster.getHosts(added)));
     }
 

@@ -33,6 +33,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -179,14 +180,34 @@ final class LocalCluster {
         updateFaults(UnaryOperator.identity());
     }
 
-    /** Starts {@code count} new nodes, and waits until they own their ranges. */
-    List<LocalNode> add(int count) throws IOException, InterruptedException {
+    /** Starts one new node, and waits until it has taken over from {@code predecessor}, which may be alive. */
+    List<LocalNode> replace(LocalNode predecessor, Map<String, String> settings)
+            throws IOException, InterruptedException {
+        String zone = layout.getZone(layout.lastNodeNumber() + 1);
+        if (!zone.equals(predecessor.zone())) {
+            throw new CommandException("the next node is in zone %s, so it cannot replace node %d of zone %s"
+                    .formatted(zone, predecessor.number(), predecessor.zone()));
+        }
+        Map<String, String> allSettings = new TreeMap<>(settings);
+        client.getClusterStatus(findContact(List.of()).getAdminAddress()).nodes().stream()
+                .filter(member -> member.address().equals(predecessor.host()))
+                .forEach(member -> allSettings.put("replace_node", Integer.toString(member.id())));
+        List<LocalNode> added = add(1, allSettings);
+        remove(List.of(predecessor));
+        return added;
+    }
+
+    /** Starts {@code count} new nodes with further {@code settings}, and waits until they own their ranges. */
+    List<LocalNode> add(int count, Map<String, String> settings) throws IOException, InterruptedException {
         LocalNode contact = findContact(List.of());
         saveLayout(layout.addNodes(count));
         List<LocalNode> added = getNodes()
                 .subList(
                         layout.nodeNumbers().size() - count,
                         layout.nodeNumbers().size());
+        for (LocalNode node : added) {
+            node.saveSettings(settings);
+        }
         createCertificates();
         updateFaults(UnaryOperator.identity());
         start(added);

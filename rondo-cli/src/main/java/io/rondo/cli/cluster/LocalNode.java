@@ -9,6 +9,7 @@ import io.rondo.membership.state.Address;
 import io.rondo.server.config.Addresses;
 import io.rondo.server.disk.DataDirectory;
 import io.rondo.server.disk.DiskMarker;
+import io.rondo.server.format.Json;
 import io.rondo.storage.DurableFiles;
 import java.io.File;
 import java.io.IOException;
@@ -26,6 +27,7 @@ record LocalNode(int number, String host, String datacenter, String zone, Path d
     private static final int LOG_TAIL_LINE_COUNT = 15;
 
     private static final String ADDRESS_FILE_NAME = "address";
+    private static final String SETTINGS_FILE_NAME = "settings.json";
 
     /** The node is at its address in {@code layout}, unless {@link #saveHost} has given it another. */
     static LocalNode open(int number, ClusterLayout layout, Path directory) {
@@ -42,6 +44,11 @@ record LocalNode(int number, String host, String datacenter, String zone, Path d
         DurableFiles.write(directory.resolve(ADDRESS_FILE_NAME), newHost.getBytes(UTF_8));
     }
 
+    /** These keys override the cluster's at each start. */
+    void saveSettings(Map<String, String> settings) throws IOException {
+        DurableFiles.write(Files.createDirectories(directory).resolve(SETTINGS_FILE_NAME), Json.encodeLine(settings));
+    }
+
     Address getAdminAddress() {
         return new Address(host, Addresses.ADMIN_PORT);
     }
@@ -54,6 +61,11 @@ record LocalNode(int number, String host, String datacenter, String zone, Path d
     void start(ClusterLayout layout, List<String> seeds, Path faultFile, Path tlsDirectory) throws IOException {
         Files.createDirectories(directory);
         Map<String, Object> settings = new TreeMap<>(layout.settings());
+        Path settingsFile = directory.resolve(SETTINGS_FILE_NAME);
+        if (DurableFiles.exists(settingsFile)) {
+            settings.putAll(
+                    Json.MAPPER.readerForMapOf(String.class).<Map<String, String>>readValue(settingsFile.toFile()));
+        }
         settings.putAll(Map.of("address", host, "zone", zone, "data_directory", "data", "seeds", seeds));
         if (!layout.datacenters().isEmpty()) {
             settings.put("datacenter", datacenter);

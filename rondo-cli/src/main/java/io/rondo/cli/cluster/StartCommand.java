@@ -208,14 +208,15 @@ final class StartCommand implements Callable<Integer> {
         if (layout.cpusPerNode() < 0 || layout.firstCpu() < 0) {
             throw new CommandException("--cpus-per-node and --first-cpu must not be negative");
         }
+        checkSettings(layout.settings());
+        layout.datacenters().forEach(datacenter -> checkSettings(Map.of("datacenter", datacenter)));
+    }
+
+    static void checkSettings(Map<String, String> settings) {
         ConfigValues values = new ConfigValues();
-        layout.settings().forEach(values::override);
+        settings.forEach(values::override);
         values.override("zone", "z1");
         values.override("data_directory", "data");
         NodeConfig.parse(values);
-        for (String datacenter : layout.datacenters()) {
-            values.override("datacenter", datacenter);
-            NodeConfig.parse(values);
-        }
     }
 }

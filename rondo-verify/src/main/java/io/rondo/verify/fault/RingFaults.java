@@ -71,6 +71,25 @@ public final class RingFaults {
         injector.releaseNodes(joiners);
     }
 
+    /** Replaces a live node by one of another weight. */
+    public static void replaceLiveNode(FaultInjector injector, RandomGenerator random)
+            throws IOException, InterruptedException {
+        LocalCluster cluster = injector.getCluster();
+        Set<Integer> joiner = injector.reserveNewNodes(1);
+        int zone = LocalCluster.getZone(Collections.min(joiner));
+        Set<Integer> leaver = injector.reserveNodes(1, node -> LocalCluster.getZone(node) == zone, random);
+        String weight = "weight=" + (random.nextBoolean() ? 0.5 : 3);
+        injector.markLeaving(leaver);
+        injector.recordFault(
+                "replace",
+                Fault.Effect.NONE,
+                leaver,
+                NOTHING,
+                () -> cluster.runCommand("add", "--replace", leaver, "--set", weight),
+                () -> leaver.forEach(cluster::removeMember));
+        injector.releaseNodes(joiner);
+    }
+
     /** Reserves a node whose zone has another, or none if the ring is to grow. */
     private static Set<Integer> reserveLeaver(FaultInjector injector, RandomGenerator random) throws IOException {
         Set<Integer> members = injector.getCluster().getMembers().keySet();

@@ -154,6 +154,7 @@ public record Scenario(
                     List.of(List.of(RingFaults::resizeRing), OUTAGES, STORE_AND_SCHEMA),
                     true,
                     List.of()),
+            new Scenario("replace", 4, GENERAL, List.of(List.of(RingFaults::replaceLiveNode)), true, List.of()),
             new Scenario("resize", 4, GENERAL, List.of(List.of(RingFaults::resizeRing)), true, List.of()),
             new Scenario("ring", 4, GENERAL, List.of(RING, PROCESS, NETWORK, CLOCKS), true, List.of()),
             new Scenario(
