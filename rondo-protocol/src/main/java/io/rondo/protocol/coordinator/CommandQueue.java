@@ -22,7 +22,7 @@ import java.util.stream.LongStream;
  * Keeps one or two transactions in flight. Commands that arrive meanwhile form the next batch, so more clients mean larger
  * batches, not more dependencies.
  */
-final class CommandQueue implements Proposal.Listener {
+final class CommandQueue implements ProposalListener {
     /** A batch occupies an event loop without interruption. Its processor time may be one round trip, and at least this. */
     private static final long MIN_BATCH_MICROS = 1000;
 

@@ -88,7 +88,7 @@ public final class Coordinator {
         this.anchors = new AnchorSelector(settings, ring, scheduler);
     }
 
-    void propose(List<Request> batch, Proposal.Listener listener) {
+    void propose(List<Request> batch, ProposalListener listener) {
         List<Command> commands = new ArrayList<>(batch.size());
         List<byte[]> encoded = new ArrayList<>(batch.size());
         for (Request request : batch) {

@@ -4,7 +4,6 @@ import static io.rondo.protocol.Invariants.checkState;
 import static java.util.Objects.requireNonNull;
 
 import io.rondo.protocol.api.Command;
-import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.execution.Program;
 import io.rondo.protocol.host.Event;
 import io.rondo.protocol.message.Accept;
@@ -12,7 +11,6 @@ import io.rondo.protocol.message.Accepted;
 import io.rondo.protocol.message.Commit;
 import io.rondo.protocol.message.Invalidate;
 import io.rondo.protocol.message.Message;
-import io.rondo.protocol.message.Outcome;
 import io.rondo.protocol.message.PreAccept;
 import io.rondo.protocol.message.Refusal;
 import io.rondo.protocol.message.StoreOutcome;
@@ -30,98 +28,41 @@ import io.rondo.protocol.txn.Definition;
 import io.rondo.protocol.txn.TxnId;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** One attempt to commit a batch, from {@link PreAccept} until the clients can be answered. */
 final class Proposal {
-    /** Learns of the end of the transaction from the first three calls, and afterwards gets each request once in {@link #onResults}. */
-    interface Listener {
-        /** {@code waitMicros} have passed since the commit. */
-        void onExecuted(List<Request> batch, Outcome outcome, long waitMicros);
-
-        void onInvalidated(List<Request> batch);
-
-        /** Every request has timed out, and the transaction is left to recovery. */
-        void onEndAfterTimeout(List<Request> batch);
-
-        /** The {@code requests} beyond {@code results} have timed out, or did not run. */
-        void onResults(List<Request> requests, List<byte[]> results, Event path);
-
-        /** The proposal continues without this request's client. */
-        void onTimeout(Request request);
-    }
-
     private static final int MIN_TIMEOUTS_BEFORE_ABANDONING = 3;
-
-    private enum Phase {
-        VOTING,
-        /** The record of a quorum fast-path commit is being synced. A unanimous vote may still come first. */
-        SYNCING_COMMIT,
-        /** An {@code Accept} for a timestamp is out. A unanimous vote may still come first. */
-        ACCEPTING,
-        /** A transaction with an anchor is being executed. Until its outcome leaves, nobody else can commit it. */
-        ORDERED,
-        /** An {@code Accept} for that outcome is out. */
-        PROPOSING_OUTCOME,
-        /** This proposal will never commit the transaction, although a recovery may. */
-        INVALIDATING,
-        DECIDED,
-        FINISHED;
-
-        boolean canAdvanceTo(Phase next) {
-            return switch (this) {
-                case VOTING, ACCEPTING, ORDERED -> next.compareTo(this) > 0;
-                case SYNCING_COMMIT, PROPOSING_OUTCOME -> next == DECIDED || next == FINISHED;
-                case INVALIDATING, DECIDED -> next.compareTo(this) >= 0;
-                case FINISHED -> false;
-            };
-        }
-    }
 
     private final Coordinator coordinator;
     private final Definition definition;
     private final TxnId id;
     private final List<Request> batch;
-    private final Listener listener;
     private final long startMicros;
     private final Shards[] shards;
     private final VoteCount votes;
     private final Retransmitter.Retry retry;
-    private final @Nullable DurabilityWait durabilityWait;
+    private final ResultDelivery results;
     private @Nullable TxnState txn;
 
     private @Nullable AcceptRound acceptRound;
-    private Phase phase = Phase.VOTING;
-    private Event path = Event.COMMAND_RECOVERED;
-    private List<Request> lostInputRequests = List.of();
+    private ProposalPhase phase = ProposalPhase.VOTING;
     private long commitMicros;
-
-    /** When the next request times out or, once all have, when the proposal ends. */
-    private long deadlineMicros;
 
     private boolean isRefusedPermanently;
     private boolean hasSeenNoRecord;
     private boolean hasSeenStaleSchema;
-    private boolean hasTimedOut;
     private boolean isChoiceScheduled;
 
-    Proposal(Coordinator coordinator, Definition definition, List<Request> batch, Listener listener) {
+    Proposal(Coordinator coordinator, Definition definition, List<Request> batch, ProposalListener listener) {
         this.coordinator = coordinator;
         this.definition = definition;
         this.id = definition.id();
         this.batch = batch;
-        this.listener = listener;
-        this.deadlineMicros = Long.MAX_VALUE;
-        for (int index = 0; index < batch.size(); index++) {
-            deadlineMicros = Math.min(deadlineMicros, batch.get(index).getTimeoutMicros());
-        }
         this.shards = coordinator.ring.getShards(definition.tokens(), id.getEpoch());
         this.votes = new VoteCount(definition, shards);
-        this.durabilityWait = definition.hasMixedReplicaSets()
-                ? new DurabilityWait(coordinator.outbox, definition, shards, batch)
-                : null;
         this.startMicros = coordinator.scheduler.getNowMicros();
+        this.results = new ResultDelivery(coordinator, definition, shards, batch, listener, this);
         this.retry = coordinator.retransmitter.createRetry(this::onTimeout);
     }
 
@@ -156,24 +97,24 @@ final class Proposal {
     }
 
     void onRefusal(int nodeId, Refusal refusal) {
-        if (phase == Phase.ORDERED && refusal.reason() instanceof Refusal.Blocked) {
+        if (phase == ProposalPhase.ORDERED && refusal.reason() instanceof Refusal.Blocked) {
             coordinator.capacity.recordRefusal(refusal);
             abandon();
-        } else if (phase == Phase.PROPOSING_OUTCOME && refusal.ballot().isZero()) {
+        } else if (phase == ProposalPhase.PROPOSING_OUTCOME && refusal.ballot().isZero()) {
             return;
         }
         int index = votes.addRefusal(nodeId, refusal.token());
         if (index >= 0) {
             isRefusedPermanently |= !(refusal.reason() instanceof Refusal.NotReady);
             hasSeenNoRecord |= refusal.reason() instanceof Refusal.NoRecord;
-            if (durabilityWait != null && refusal.reason() instanceof Refusal.NoRecord) {
-                durabilityWait.markStored(refusal.token());
+            if (refusal.reason() instanceof Refusal.NoRecord) {
+                results.markStored(refusal.token());
             }
             hasSeenStaleSchema |= refusal.reason() instanceof Refusal.StaleSchema;
             if (!isMajorityPossible(index)) {
                 coordinator.capacity.recordRefusal(refusal);
                 if (refusal.reason() instanceof Refusal.LostInput(List<Integer> commandIndexes)) {
-                    lostInputRequests = commandIndexes.stream().map(batch::get).toList();
+                    results.markLostInput(commandIndexes);
                 }
             }
             evaluateVotes();
@@ -195,77 +136,13 @@ final class Proposal {
         if (commitMicros == 0) {
             commitMicros = coordinator.scheduler.getNowMicros();
         }
-        advanceTo(Phase.DECIDED);
-        if (durabilityWait != null && decision instanceof Outcome && !(decision instanceof StoreOutcome)) {
-            // Only a replicated outcome has another form.
-            LongStream.of(definition.tokens()).forEach(durabilityWait::markStored);
-        }
-        if (durabilityWait != null && durabilityWait.hasStarted()) {
-            releaseStoredRequests();
-        } else if (decision instanceof Invalidate) {
-            // A replica may have told only this coordinator, and the transaction blocks its other tokens until they
-            // know.
-            Invalidate invalidation = new Invalidate(id, definition.tokens());
-            coordinator.outbox.broadcast(invalidation);
-            listener.onInvalidated(batch);
-            deliverOrHoldResults(invalidation, List.of());
-        } else if (decision instanceof Outcome outcome
-                && (hasTimedOut || !outcome.results().isEmpty())) {
-            listener.onExecuted(batch, outcome, coordinator.scheduler.getNowMicros() - commitMicros);
-            deliverOrHoldResults(outcome, outcome.results());
-        }
+        advanceTo(ProposalPhase.DECIDED);
+        results.onDecision(decision, coordinator.scheduler.getNowMicros() - commitMicros);
     }
 
     /** Notes that {@code nodeId} has synced the outcome or the invalidation on {@code tokens}. */
     void onStored(int nodeId, long[] tokens) {
-        if (durabilityWait != null) {
-            durabilityWait.countReply(nodeId, tokens);
-            releaseStoredRequests();
-        }
-    }
-
-    private void deliverOrHoldResults(Message.ForTransaction decision, List<byte[]> results) {
-        if (durabilityWait == null || hasTimedOut) {
-            finish();
-            deliverResults(batch, results);
-            return;
-        }
-        if (definition.hasAnchor() && decision instanceof Outcome) {
-            durabilityWait.markStored(definition.getAnchorToken());
-        }
-        durabilityWait.start(decision);
-        restartTimeout();
-        releaseStoredRequests();
-    }
-
-    /** The {@code requests} beyond {@code results} did not run, and those with a lost input never can. */
-    private void deliverResults(List<Request> requests, List<byte[]> results) {
-        for (int index = results.size(); index < requests.size(); index++) {
-            Request request = requests.get(index);
-            if (!request.isAnswered && lostInputRequests.contains(request)) {
-                request.fail(Failure.UNAVAILABLE);
-            }
-        }
-        listener.onResults(requests, results, path);
-    }
-
-    private void releaseStoredRequests() {
-        if (durabilityWait != null && durabilityWait.hasStarted() && !predatesLoss()) {
-            durabilityWait.releaseRequests(this::deliverResults);
-            if (durabilityWait.getHeldRequests().isEmpty()) {
-                finish();
-            }
-        }
-    }
-
-    /** The requests that the listener has not received back. */
-    private List<Request> getHeldRequests() {
-        return durabilityWait == null ? batch : durabilityWait.getHeldRequests();
-    }
-
-    /** Whether the replicas may hold the outcome of a drop, and not the one that this proposal has. */
-    private boolean predatesLoss() {
-        return coordinator.ring.predatesLoss(id, definition.tokens());
+        results.onStored(nodeId, tokens);
     }
 
     private IntSet getMissingVoters() {
@@ -303,12 +180,12 @@ final class Proposal {
     }
 
     private void evaluateVotes() {
-        if (phase.compareTo(Phase.ACCEPTING) > 0) {
+        if (phase.compareTo(ProposalPhase.ACCEPTING) > 0) {
             return;
         }
         if (votes.isUnanimous()) {
             decide(votes.createFastCommit(), Event.COMMIT_UNANIMOUS);
-        } else if (phase == Phase.VOTING && !isChoiceScheduled) {
+        } else if (phase == ProposalPhase.VOTING && !isChoiceScheduled) {
             // The other votes often arrive in the same loop iteration, which saves the commit record and its sync.
             isChoiceScheduled = true;
             coordinator.scheduler.defer(this::choosePath);
@@ -317,12 +194,12 @@ final class Proposal {
 
     private void choosePath() {
         isChoiceScheduled = false;
-        if (phase != Phase.VOTING) {
+        if (phase != ProposalPhase.VOTING) {
             return;
         }
         if (isOwnSyncSlow()) {
             if (votes.hasMajorityOnEveryToken()) {
-                sendAccept(Phase.ACCEPTING, votes.getHighestMicros());
+                sendAccept(ProposalPhase.ACCEPTING, votes.getHighestMicros());
                 return;
             } else if (retry.getTimeoutCount() == 0) {
                 return;
@@ -343,7 +220,7 @@ final class Proposal {
             if (retry.getTimeoutCount() > 0
                     || !votes.holdsOnEveryToken(
                             index -> votes.isFastPathPossible(index, getPromptMask(index), mayUseQuorumPath))) {
-                sendAccept(Phase.ACCEPTING, votes.getHighestMicros());
+                sendAccept(ProposalPhase.ACCEPTING, votes.getHighestMicros());
             }
         } else if (shouldAbandon()) {
             abandon();
@@ -354,7 +231,7 @@ final class Proposal {
     private void abandon() {
         coordinator.observer.countEvent(Event.PROPOSAL_ABANDONED);
         if (definition.hasAnchor()) {
-            advanceTo(Phase.INVALIDATING);
+            advanceTo(ProposalPhase.INVALIDATING);
             acceptRound = null;
             coordinator.executor.cancel(id);
             // After the loss of the anchor, a recovery may commit the transaction to drop its commands.
@@ -362,15 +239,15 @@ final class Proposal {
                 coordinator.outbox.deliverDecision(new Invalidate(id, definition.tokens()));
             }
         } else {
-            sendAccept(Phase.INVALIDATING, Acceptance.INVALID);
+            sendAccept(ProposalPhase.INVALIDATING, Acceptance.INVALID);
         }
     }
 
     private void proposeOutcome(StoreOutcome outcome) {
-        if (phase != Phase.ORDERED) {
+        if (phase != ProposalPhase.ORDERED) {
             return;
         }
-        advanceTo(Phase.PROPOSING_OUTCOME);
+        advanceTo(ProposalPhase.PROPOSING_OUTCOME);
         coordinator.observer.countEvent(Event.OUTCOME_PROPOSED);
         isRefusedPermanently = false;
         acceptRound = AcceptRound.createForAnchor(
@@ -382,7 +259,7 @@ final class Proposal {
         acceptRound.send();
     }
 
-    private void restartTimeout() {
+    void restartTimeout() {
         retry.cancel();
         retry.markSent();
         scheduleTimeout();
@@ -413,7 +290,7 @@ final class Proposal {
     /** The quorum fast path: the commit exists once its record is synced, and nothing reveals it earlier. */
     private void commitThroughJournal(TxnState txn) {
         Commit commit = votes.createFastCommit();
-        advanceTo(Phase.SYNCING_COMMIT);
+        advanceTo(ProposalPhase.SYNCING_COMMIT);
         coordinator.state.saveCommit(txn, commit);
         coordinator.outbox.runAfterSync(() -> {
             if (txn.hasUnsyncedCommit()) {
@@ -422,7 +299,7 @@ final class Proposal {
         });
     }
 
-    private void sendAccept(Phase nextPhase, long micros) {
+    private void sendAccept(ProposalPhase nextPhase, long micros) {
         advanceTo(nextPhase);
         acceptRound = new AcceptRound(
                 coordinator.outbox,
@@ -435,12 +312,12 @@ final class Proposal {
     private void decide(Message.ForTransaction decision, Event event) {
         if (decision instanceof Commit) {
             coordinator.observer.countEvent(event);
-            path = event == Event.COMMIT_SLOW ? Event.COMMAND_SLOW : Event.COMMAND_FAST;
+            results.setPath(event == Event.COMMIT_SLOW ? Event.COMMAND_SLOW : Event.COMMAND_FAST);
         }
         coordinator.outbox.deliverDecision(decision);
         if (decision instanceof Commit commit) {
             if (definition.hasAnchor()) {
-                advanceTo(Phase.ORDERED);
+                advanceTo(ProposalPhase.ORDERED);
                 acceptRound = null;
                 commitMicros = coordinator.scheduler.getNowMicros();
                 coordinator.executor.executeAnchored(commit, this::proposeOutcome);
@@ -460,38 +337,34 @@ final class Proposal {
 
     private void onTimeout() {
         if (definition.hasAnchor()
-                && phase.compareTo(Phase.ORDERED) <= 0
-                && (coordinator.scheduler.getNowMicros() >= deadlineMicros
+                && phase.compareTo(ProposalPhase.ORDERED) <= 0
+                && (results.getRemainingMicros() <= 0
                         || (blocksLiveToken() && !votes.holdsOnEveryToken(this::hasLiveMajority)))) {
             abandon();
             scheduleTimeout();
             return;
         }
-        if (!hasTimedOut && coordinator.scheduler.getNowMicros() >= deadlineMicros) {
-            expireRequests();
-        }
-        if (durabilityWait != null && durabilityWait.hasStarted()) {
-            continueWait(durabilityWait);
+        results.expireRequestsIfDue();
+        if (results.isAwaitingDurability()) {
+            continueDurabilityWait();
             return;
         }
         boolean hasLiveMajority = votes.holdsOnEveryToken(this::hasLiveMajority);
-        if (hasTimedOut
-                && (coordinator.scheduler.getNowMicros() >= deadlineMicros
+        if (results.hasTimedOut()
+                && (results.getRemainingMicros() <= 0
                         || isEvicted()
                         || !votes.holdsOnEveryToken(
                                 index -> !coordinator.failureDetector.isMajorityLost(shards[index], startMicros)))) {
-            finish();
-            listener.onEndAfterTimeout(batch);
-            listener.onResults(batch, List.of(), path);
+            results.endAfterTimeout();
             return;
         }
         scheduleTimeout();
         if (!definition.hasAnchor()
                 && !hasLiveMajority
                 && blocksLiveToken()
-                && (phase == Phase.ACCEPTING || phase == Phase.INVALIDATING)) {
+                && (phase == ProposalPhase.ACCEPTING || phase == ProposalPhase.INVALIDATING)) {
             // Ballot zero is spent or preempted, and waiting would block the tokens that are still available.
-            advanceTo(Phase.INVALIDATING);
+            advanceTo(ProposalPhase.INVALIDATING);
             acceptRound = null;
             coordinator.resolver.resolveAbandoned(definition);
             return;
@@ -500,51 +373,30 @@ final class Proposal {
             acceptRound.resend(retry);
         }
         choosePath();
-        if (phase == Phase.VOTING) {
+        if (phase == ProposalPhase.VOTING) {
             resendPreAccept();
-        } else if (phase != Phase.FINISHED
-                && (phase == Phase.DECIDED ? !coordinator.executor.isExecuting(id) : isRefusedPermanently)
+        } else if (phase != ProposalPhase.FINISHED
+                && (phase == ProposalPhase.DECIDED ? !coordinator.executor.isExecuting(id) : isRefusedPermanently)
                 && retry.getTimeoutCount() > 1) {
-            coordinator.resolver.resolveOwn(definition, phase == Phase.DECIDED);
+            coordinator.resolver.resolveOwn(definition, phase == ProposalPhase.DECIDED);
         }
     }
 
-    private void continueWait(DurabilityWait wait) {
-        if (hasTimedOut) {
-            finish();
-            listener.onResults(wait.getHeldRequests(), List.of(), path);
-            return;
+    private void continueDurabilityWait() {
+        if (results.hasTimedOut()) {
+            results.endAfterTimeout();
+        } else {
+            scheduleTimeout();
+            results.resendDecision(retry);
         }
-        scheduleTimeout();
-        if (!predatesLoss()) {
-            wait.resendDecision(retry);
-        }
-        releaseStoredRequests();
     }
 
     private void scheduleTimeout() {
-        retry.schedule(
-                coordinator.roundTrips.getTimeoutMicros(shards), deadlineMicros - coordinator.scheduler.getNowMicros());
+        retry.schedule(coordinator.roundTrips.getTimeoutMicros(shards), results.getRemainingMicros());
     }
 
-    /** Requests that are within a hundredth of their timeout expire too, which bounds the number of these calls. */
-    private void expireRequests() {
-        long timeoutMicros = coordinator.settings.requestTimeoutMicros();
-        long nowMicros = coordinator.scheduler.getNowMicros();
-        deadlineMicros = startMicros + coordinator.settings.getProposalLifetimeMicros();
-        hasTimedOut = true;
-        for (Request request : getHeldRequests()) {
-            if (request.getTimeoutMicros() - nowMicros > timeoutMicros / 100) {
-                deadlineMicros = Math.min(deadlineMicros, request.getTimeoutMicros());
-                hasTimedOut = false;
-            } else if (!request.isAnswered) {
-                listener.onTimeout(request);
-            }
-        }
-    }
-
-    private void finish() {
-        advanceTo(Phase.FINISHED);
+    void finish() {
+        advanceTo(ProposalPhase.FINISHED);
         retry.cancel();
         coordinator.remove(id);
     }
@@ -557,7 +409,7 @@ final class Proposal {
     }
 
     private boolean isUndecided() {
-        return phase != Phase.DECIDED && phase != Phase.FINISHED;
+        return phase != ProposalPhase.DECIDED && phase != ProposalPhase.FINISHED;
     }
 
     /** A short silence is usually a queue at the peers, which invalidations and retries would lengthen. */
@@ -584,7 +436,7 @@ final class Proposal {
         return coordinator.failureDetector.getLiveMask(shards[index]);
     }
 
-    private void advanceTo(Phase next) {
+    private void advanceTo(ProposalPhase next) {
         checkState(phase.canAdvanceTo(next), "%s cannot advance to %s", this, next);
         phase = next;
     }

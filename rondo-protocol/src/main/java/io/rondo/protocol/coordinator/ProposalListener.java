@@ -1,0 +1,22 @@
+package io.rondo.protocol.coordinator;
+
+import io.rondo.protocol.host.Event;
+import io.rondo.protocol.message.Outcome;
+import java.util.List;
+
+/** Learns of the end of the transaction from the first three calls, and afterwards gets each request once in {@link #onResults}. */
+interface ProposalListener {
+    /** {@code waitMicros} have passed since the commit. */
+    void onExecuted(List<Request> batch, Outcome outcome, long waitMicros);
+
+    void onInvalidated(List<Request> batch);
+
+    /** Every request has timed out, and the transaction is left to recovery. */
+    void onEndAfterTimeout(List<Request> batch);
+
+    /** The {@code requests} beyond {@code results} have timed out, or did not run. */
+    void onResults(List<Request> requests, List<byte[]> results, Event path);
+
+    /** The proposal continues without this request's client. */
+    void onTimeout(Request request);
+}
