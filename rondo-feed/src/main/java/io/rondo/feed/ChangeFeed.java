@@ -1,5 +1,6 @@
 package io.rondo.feed;
 
+import io.rondo.archive.catalog.CalendarMap;
 import io.rondo.archive.catalog.Catalog;
 import io.rondo.archive.catalog.CatalogLoader;
 import io.rondo.archive.catalog.LogFollower;
@@ -72,9 +73,8 @@ public final class ChangeFeed implements AutoCloseable {
                 : time != null ? catalog.getCalendar().toClusterMicros(time) : oldestMicros;
         schemaLog = new SchemaLog(archive, catalog, options.tables(), cursorMicros);
         if (schemaLog.getEndMicros() > cursorMicros) {
-            throw FeedGapException.create(
-                    new LogView.Gap(metadataRange, Math.max(oldestMicros, schemaLog.getEndMicros())),
-                    cursorMicros,
+            throw createGapException(
+                    new LogView.Gap(metadataRange, schemaLog.getEndMicros()),
                     catalog.getCalendar(),
                     catalog.getProblems());
         }
@@ -130,7 +130,7 @@ public final class ChangeFeed implements AutoCloseable {
         List<Transaction> batch = readListedLog();
         Optional<LogView.Gap> gap = batch.isEmpty() ? findGap() : Optional.empty();
         if (gap.isPresent()) {
-            throw FeedGapException.create(gap.get(), cursorMicros, log.getCalendar(), log.getProblems());
+            throw createGapException(gap.get(), log.getCalendar(), log.getProblems());
         }
         return batch;
     }
@@ -161,6 +161,19 @@ public final class ChangeFeed implements AutoCloseable {
         schemaLog.readLog(listed);
         schemaLog.skipVersions(0, cursorMicros);
         return listed;
+    }
+
+    /** The log before the cutoff of retention is of no use, even where parts of it remain. */
+    private FeedGapException createGapException(LogView.Gap gap, CalendarMap calendar, List<String> problems)
+            throws IOException {
+        long cutoffMicros = new RestoreHolds(archive).readCutoffMicros();
+        return cursorMicros < cutoffMicros
+                ? FeedGapException.create(
+                        new LogView.Gap(gap.range(), cutoffMicros),
+                        cursorMicros,
+                        calendar,
+                        List.of("they have left the archive's retention period"))
+                : FeedGapException.create(gap, cursorMicros, calendar, problems);
     }
 
     /** A cursor below the end of the log waits for a version of the schema that follows the end of the metadata's log. */
