@@ -88,7 +88,8 @@ versions are measured against it.
 - [Resends after a schema change](resends-after-schema-changes.md)
 - [Expensive requests](expensive-requests.md)
 - [Addresses and certificates](certificates.md)
-- [What remains for regions and node weights](regions.md)
+- [Regions as datacenters, and node weights](regions.md)
+- [Naming the cause of a slow p99](diagnosis.md)
 - [Snapshots of a large partition](partition-snapshots.md)
 - [CHECK constraints and RETURNING](constraints.md)
 - [Secondary indexes](indexes.md)

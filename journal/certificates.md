@@ -31,6 +31,6 @@ The alternatives were rejected by reasoning.
 | The stock Java driver with `--request-ids` | 0 | 0 |
 
 In the first run, a node was healthy 7 to 8 s after its start at a new address, and the cluster 10 s after all had moved at once. Its log also showed a client that refused a node's certificate.
-The likely cause is the JVM's DNS cache of 30 s. `patches/diagnosis.patch` limits it to 1 s in every `rondo` command (U117).
+The likely cause is the JVM's DNS cache of 30 s. Every `rondo` command now limits it to 1 s (U117).
 
 Not run: the container file, the manifest (no container engine was available), real address translation, a wildcard through reverse DNS, and the replacement of an authority under load.

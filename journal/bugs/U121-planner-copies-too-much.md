@@ -1,7 +1,11 @@
-# U121: a ring change copies more ranges than its nodes gain
+# U121: a ring change copied more ranges than its nodes gained
 
 **Found by** `RingPlannerTest.everyChangeIsBalancedAndMovesLittle`, which drew the seed -138.
 
-**Symptom.** Two nodes join five, and the ring then has three zones. The plan copies 6,154 ranges, and the test allows the 5,461 that nodes gain.
+**Symptom.** Two nodes join five, and the ring then has three zones. The plan copied 6,154 ranges, where nodes gain 5,461.
 
-**Open.** Whether the planner or the test's bound is wrong is unknown. The test is unchanged, and fails whenever it draws such a seed.
+**Cause.** Where a zone had two replicas of a range, the planner chose greedily which to keep. A node could keep ranges that it then had to give away, while another dropped ranges that it lacked later.
+
+**Fix.** Before it fills any vacancy, the planner passes ranges along paths of nodes that already hold them. That is a maximum matching in each zone.
+
+**Tests.** `RingPlannerTest.ringThatGetsItsThirdZoneCopiesOnlyWhatNodesGain`.

@@ -10,6 +10,8 @@ the write arrived. Its time stays unsettled, so no error passes on. Raising the 
 **Still open.** A ballot needs fast round trips too. If every machine has rebooted and no node reaches a majority of every range within 250 ms, writes with a TTL are refused until
 `admin step-clock --without-majority`.
 
+**Later.** The limit became 320 ms, for [regions](../regions.md).
+
 **Tried and undone.** Counting slow answers in a ballot let such a cluster start TTLs. But once a node joined a healthy cluster over a slow link, nodes
 refused TTLs: all three cases of the first test below failed.
 
