@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.random.RandomGenerator;
@@ -67,6 +68,28 @@ public final class OldDiskFaults {
                 () -> cluster.runCommand("restart", "--node", nodes));
         injector.releaseNodes(nodes);
         ProcessFaults.waitForDriver(Duration.ofNanos(System.nanoTime() - startNanos));
+    }
+
+    /** The rebooted node runs on the ranges that it does not share with the dead one, until that returns. */
+    public static void rebootBesideDeadNode(FaultInjector injector, RandomGenerator random)
+            throws IOException, InterruptedException {
+        LocalCluster cluster = injector.getCluster();
+        Set<Integer> deadNodes = injector.reserveNodes(1, _ -> true, random);
+        Set<Integer> rebootedNodes = injector.reserveNodes(1, _ -> true, random);
+        Set<Integer> nodes = new HashSet<>(deadNodes);
+        nodes.addAll(rebootedNodes);
+        injector.recordFault(
+                "reboot beside a dead node",
+                Fault.Effect.DEGRADED,
+                nodes,
+                () -> {
+                    cluster.runCommand("kill", "--node", deadNodes);
+                    cluster.runCommand("kill", "--reboot", "--node", rebootedNodes);
+                    cluster.runCommand("restart", "--no-wait", "--node", rebootedNodes);
+                },
+                () -> Thread.sleep(2 * ProcessFaults.LONG_HOLD_MILLIS),
+                () -> cluster.runCommand("restart", "--node", deadNodes));
+        injector.releaseNodes(nodes);
     }
 
     private void restoreWhileCurrentNodeIsAway(boolean isReboot) throws IOException, InterruptedException {

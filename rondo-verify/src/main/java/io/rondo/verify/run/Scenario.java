@@ -116,6 +116,7 @@ public record Scenario(
             new Scenario("address", 6, GENERAL, List.of(List.of(ADDRESSES)), true, List.of()),
             new Scenario("disk", 3, GENERAL, List.of(DISKS), true, List.of()),
             new Scenario("old-disk", 3, GENERAL, List.of(OLD_DISKS), true, List.of()),
+            createFixed("reboot", 5, GENERAL, List.of(List.of(OldDiskFaults::rebootBesideDeadNode))),
             new Scenario("corrupt", 3, GENERAL, List.of(List.of(DiskFaults::corruptDisk)), true, List.of()),
             new Scenario(
                     "rejoin", 4, GENERAL, List.of(List.of(DiskFaults::wipeDisk), PROCESS, NETWORK), true, List.of()),
