@@ -156,6 +156,18 @@ public record Scenario(
                     true,
                     List.of()),
             new Scenario("replace", 4, GENERAL, List.of(List.of(RingFaults::replaceLiveNode)), true, List.of()),
+            new Scenario(
+                    "archive-mixed",
+                    4,
+                    TRADES,
+                    List.of(
+                            concat(RING, List.of(DiskFaults::wipeDisk)),
+                            PROCESS,
+                            NETWORK,
+                            MINORITY_CLOCKS,
+                            STORE_AND_SCHEMA),
+                    true,
+                    List.of()),
             new Scenario("resize", 4, GENERAL, List.of(List.of(RingFaults::resizeRing)), true, List.of()),
             new Scenario("ring", 4, GENERAL, List.of(RING, PROCESS, NETWORK, CLOCKS), true, List.of()),
             new Scenario(
