@@ -28,12 +28,15 @@ The host took 27 to 50% of the CPU time in the runs marked *.
 
 A batch of 67 purchases held the row for 4.1 ms instead of 2.5.
 
+**Two drops.** Shared buyers put the purchases of two drops into one batch, which has one anchor. The outage of that row's range then blocked the other row in 4 of 6 simulated schedules.
+A batch now takes no command that needs another anchor.
+
 **Model checker.** Each of the five `-anchor` scenarios passed 20,000 random schedules. All seven `Anchor*` mutations were caught, the last in schedule 3,657.
 Without barriers, the progress check also requires the anchor's replicas to decide alone. Forced ranges are not modelled; `LossScenarioTest` runs its random losses with an anchor on every multi-token transaction.
 
 **Simulator.** A campaign draws the ratio from 1, 2 and 8. In 300 seeds, coordinators proposed 502 outcomes, and recoveries adopted 20 and invalidated 152 transactions.
 
-**Real nodes.** REAL
+**Real nodes.**
 
 The first version of `verify --scenario drop-majority` sold a new row every few seconds. It failed with seed 2: a row whose sale began in the second of the fault stayed blocked.
 That is the unprotected start above, so the scenario now sells one row throughout.

@@ -22,10 +22,13 @@ Of the nine mutations, random search catches six. It missed `SurveyOmitsTimestam
 
 **Simulator.** 500 seeds with ring changes passed, with 6,466 surveys and 7,015 doubtful transactions. A campaign never starts the engines of an old disk, since the claim checkers would object; `RebootScenarioTest` does.
 
+**Real nodes.** `RebootIT` passed. `verify --scenario reboot` passed with seed 1. Seed 2 failed `AVAILABILITY` (275 of 4,879 requests) while twelve other nodes shared its three CPUs, where the median
+latency was 100 ms before the fault. Alone on those CPUs, the same seed left no request unserved. No answer was wrong.
+
 **Cost.** One message pair for each range and peer after a reboot, and a check of an empty map for each vote.
 
 **What remains.**
 
-- A coordinator that is paused across the whole reboot and restore can still count a lost acceptance, if no peer had that transaction at the survey.
+- A coordinator can still count a lost acceptance if it is paused across the whole reboot and restore, and its `Accept` reaches no peer before the survey. The model excludes that case.
 - A node without a metadata majority, or with 256 recorded runs, still waits as a whole. With three nodes, every range has the dead peer anyway.
 - Beside nodes of 0.6.0 there is no survey.

@@ -13,3 +13,5 @@ Deferring the votes on batches and behind chains too makes the test below pass, 
 `tradesWithinNewGroupsOfTokensAllSucceed` then fail instead of none. [Earlier runs](../admission.md#blocked-tokens) show that deferring every vote still leaves blocked tokens, and that unlimited deferral keeps a burst from draining.
 
 **Test.** `BatchQueueScenarioTest.stuckBatchBlocksOnlyTokensOfCommandsThatNeedTheLostRange`, which is expected to fail.
+
+**In 0.7.0** the row of a running drop is safe from all three, because it is the [anchor](../anchors.md) of its purchases. Other tokens are as before.

@@ -20,3 +20,5 @@ Two changes to `Retransmitter` were tried in that scenario, one run each. The ta
 | 60 ms | 395 | 337 | 61 | 19 |
 
 Neither was kept. They are insufficient, and each removes a protection against [retransmissions that sustain an overload](../overload.md). A shorter timer only after a proven loss is untried.
+
+Sending each message twice to a peer whose pings get lost was weighed for 0.7.0, and not built. Nodes use TCP, which loses messages only when a send queue overflows or a connection breaks. The first is an overload, which copies would feed.

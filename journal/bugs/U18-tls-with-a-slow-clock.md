@@ -12,3 +12,6 @@
   Running nodes also refuse certificates if the clocks of most zones jump beyond the expiry. They see the same as after the correction of slow clocks, when they must refuse them.
 - **Tests.** `CertificateAuthorityTest`, `CertificateFailuresTest`, `CalendarTimeTest.certificateDateIgnoresAWrongWallClock`, whose reboot with a fast clock is expected to fail.
 - **Cost.** A refused certificate is validated twice. After a suspension that its kernel does not report, a node accepts certificates that expired during it, until it reaches another zone.
+
+**The monotonic clock does not help.** A hypervisor's pause stops it and shows only in the wall clock ([K19](K19-ttl-refused-after-full-stop.md)). A restart without a reboot, with a clock that has jumped, thus has the same inputs as one after a real
+pause of years, when the certificate must be refused. This is an argument; nothing was built.
