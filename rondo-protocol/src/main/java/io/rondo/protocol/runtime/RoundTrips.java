@@ -5,6 +5,8 @@ import io.rondo.protocol.ring.Shards;
 
 /** Derives timeouts from the measured round trips, and compares the voters of a shard by them. */
 public final class RoundTrips {
+    private static final int QUEUEING_FACTOR = 3;
+
     /** A round trip includes any sync in progress, so even that of an idle peer varies by about this much. */
     private static final long TYPICAL_SYNC_MICROS = 1000;
 
@@ -76,7 +78,8 @@ public final class RoundTrips {
             return false;
         }
         RoundTripEstimator roundTrip = peers.getPeer(nodeId).roundTrip;
-        return roundTrip.getRecentMicros() > 2 * Math.max(roundTrip.getMinimumMicros(), TYPICAL_SYNC_MICROS);
+        return roundTrip.getRecentMicros()
+                > QUEUEING_FACTOR * Math.max(roundTrip.getMinimumMicros(), TYPICAL_SYNC_MICROS);
     }
 
     /** The lowest recent round trip to any other voter of {@code shards}, or 0 if none is measured. */
