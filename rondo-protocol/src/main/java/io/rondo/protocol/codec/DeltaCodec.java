@@ -21,10 +21,16 @@ import java.util.Objects;
 public final class DeltaCodec {
     private static final int MIN_COPY_BYTES = 32;
 
+    /** Bounds the memory that a few encoded bytes can demand. */
+    private static final int MAX_PADDING_BYTES = 1024;
+
     /** The search reads the commands at most this often, however many writes there are. */
     private static final int MAX_SEARCH_PASSES = 3;
 
     private static final int NO_COPY = 0;
+
+    /** In place of a copy's length: a derived value without its trailing zeros. Release 0.6.0 has no derived rows. */
+    private static final int ZERO_PADDED = 1;
 
     private final ByteWriter buffer;
     private final List<byte[]> commands;
@@ -52,7 +58,9 @@ public final class DeltaCodec {
         DeltaCodec encoder = new DeltaCodec(buffer, definition);
         for (int index = 0; index < writes.size(); index++) {
             Write write = writes.get(index);
-            if (!(write instanceof Write.Put put && encoder.writeIfCopied(put))) {
+            if (write instanceof Write.Put put && Keys.isDerived(put.key())) {
+                writeWithoutPadding(buffer, put);
+            } else if (!(write instanceof Write.Put put && encoder.writeIfCopied(put))) {
                 RowCodec.writeWrite(buffer.writeVarint(NO_COPY), write);
             }
         }
@@ -77,6 +85,13 @@ public final class DeltaCodec {
         if (copyLength == NO_COPY) {
             return RowCodec.readWrite(buffer);
         }
+        if (copyLength == ZERO_PADDED) {
+            int paddingLength = Objects.checkIndex(buffer.readVarint(), MAX_PADDING_BYTES + 1);
+            int contentLength = buffer.readCount();
+            byte[] paddedValue = new byte[contentLength + paddingLength];
+            buffer.readRaw(paddedValue, 0, contentLength);
+            return new Write.Put(buffer.readBytes(), paddedValue);
+        }
         byte[] command = definition.commands().get(buffer.readVarint());
         int copyOffset = Objects.checkFromIndexSize(buffer.readVarint(), copyLength, command.length);
         int prefixLength = buffer.readCount();
@@ -88,10 +103,21 @@ public final class DeltaCodec {
         return new Write.Put(buffer.readBytes(), value);
     }
 
+    private static void writeWithoutPadding(ByteWriter buffer, Write.Put put) {
+        byte[] value = put.value();
+        int minLength = Math.max(0, value.length - MAX_PADDING_BYTES);
+        int length = value.length;
+        while (length - Long.BYTES >= minLength && ByteReader.getFixed(value, length - Long.BYTES, Long.BYTES) == 0) {
+            length -= Long.BYTES;
+        }
+        buffer.writeVarint(ZERO_PADDED).writeVarint(value.length - length).writeVarint(length);
+        buffer.writeRaw(value, 0, length).writeBytes(put.key());
+    }
+
     /** Searches the commands for the middle of the value. Writes {@code put} and returns true if that finds a long enough copy. */
     private boolean writeIfCopied(Write.Put put) {
         byte[] value = put.value();
-        if (value.length < MIN_COPY_BYTES || put.key().length == 0 || Keys.isDerived(put.key())) {
+        if (value.length < MIN_COPY_BYTES || put.key().length == 0) {
             return false;
         }
         int middleOffset = value.length / 2;

@@ -54,6 +54,20 @@ class DeltaCodecTest {
         }
     }
 
+    @Test
+    void omitsTheTrailingZerosOfADerivedRow() {
+        byte[] key = Keys.allocate(TOKEN, 1);
+        key[Keys.TOKEN_LENGTH] = Keys.DERIVED_KIND;
+        List<byte[]> commands = List.of(createBytes(40, 256));
+        for (int contentLength : new int[] {0, 1, 75, 252}) {
+            byte[] content = createBytes(contentLength, 256);
+
+            assertThat(checkRoundTrip(commands, List.of(new Write.Put(key, Arrays.copyOf(content, 252)))))
+                    .isLessThan(contentLength + 60);
+            checkRoundTrip(commands, List.of(new Write.Put(key, Arrays.copyOf(content, 5000))));
+        }
+    }
+
     /** Returns the length of the encoding. */
     private int checkRoundTrip(List<byte[]> commands, List<Write> writes) {
         Definition definition = new Definition(ID, new long[] {TOKEN}, new boolean[] {true}, commands);
