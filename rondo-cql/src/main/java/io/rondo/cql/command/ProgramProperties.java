@@ -4,6 +4,7 @@ import io.rondo.cql.history.CheckableWrite;
 import io.rondo.cql.type.ListType;
 import io.rondo.cql.type.NativeType;
 import io.rondo.protocol.api.Command;
+import io.rondo.protocol.bytes.ByteWriter;
 import io.rondo.protocol.row.Span;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
@@ -70,6 +71,11 @@ public final class ProgramProperties implements CheckableWrite {
     @Override
     public Command getCommand() {
         return command;
+    }
+
+    @Override
+    public void writeCommand(ByteWriter writer) {
+        command.writeTo(writer);
     }
 
     @Override

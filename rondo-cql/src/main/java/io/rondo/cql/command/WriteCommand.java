@@ -21,7 +21,7 @@ public final class WriteCommand implements Command {
     private final Fingerprint fingerprint;
     private final WriteProgram program;
     private final long schemaVersion;
-    private final byte[] encoded;
+    private byte @Nullable [] encoded;
 
     private final List<Span> reads;
     private @Nullable ResultCallback callback;
@@ -33,7 +33,7 @@ public final class WriteCommand implements Command {
             Fingerprint fingerprint,
             WriteProgram program,
             long schemaVersion,
-            byte[] encoded) {
+            byte @Nullable [] encoded) {
         this.tokens = tokens;
         this.guardedTokens = guard == null ? tokens : guard.extendTokens(tokens);
         this.guard = guard;
@@ -85,8 +85,28 @@ public final class WriteCommand implements Command {
             command.bindError = error;
             return command;
         }
-        ByteWriter writer =
-                Writers.takeScratch().writeByte(Commands.BOUNDED_WRITE).writeVarint(tokens.length);
+        WriteCommand command = new WriteCommand(tokens, guard, fingerprint, program, schemaVersion, null);
+        var _ = command.encode();
+        return command;
+    }
+
+    /** A command without a request ID that another will wrap. Its size is checked only when it is encoded. */
+    public static WriteCommand createUnencoded(long[] tokens, WriteProgram program, long schemaVersion) {
+        CqlException error = program.bindError();
+        if (error != null) {
+            throw error;
+        }
+        return new WriteCommand(tokens, null, Fingerprint.NONE, program, schemaVersion, null);
+    }
+
+    /** Appends the bytes of {@link #encode}. */
+    void writeTo(ByteWriter writer) {
+        if (encoded != null) {
+            writer.writeRaw(encoded);
+            return;
+        }
+        int startLength = writer.getLength();
+        writer.writeByte(Commands.BOUNDED_WRITE).writeVarint(tokens.length);
         for (long token : tokens) {
             writer.writeLong(token);
         }
@@ -97,9 +117,8 @@ public final class WriteCommand implements Command {
         program.write(writer);
         Limits.check(
                 "size in bytes of the request",
-                writer.getLength() - program.countContextBytes(),
+                writer.getLength() - startLength - program.countContextBytes(),
                 Limits.MAX_REQUEST_BYTES);
-        return new WriteCommand(tokens, guard, fingerprint, program, schemaVersion, Writers.releaseToArray(writer));
     }
 
     static WriteCommand read(ByteReader reader, byte[] encoded) {
@@ -161,6 +180,11 @@ public final class WriteCommand implements Command {
 
     @Override
     public byte[] encode() {
+        if (encoded == null) {
+            ByteWriter writer = Writers.takeScratch();
+            writeTo(writer);
+            encoded = Writers.releaseToArray(writer);
+        }
         return encoded;
     }
 
@@ -198,7 +222,7 @@ public final class WriteCommand implements Command {
     }
 
     private boolean isBounded() {
-        return encoded[0] == Commands.BOUNDED_WRITE;
+        return encoded == null || encoded[0] == Commands.BOUNDED_WRITE;
     }
 
     private byte[] runProgram(Workspace workspace, long timestampMicros) {

@@ -167,6 +167,9 @@ final class ChangeCheck {
 
     /** Whether the write may delete a row that {@link #versionHash} does not cover. */
     private boolean mayDeleteUnmarkedRows() {
+        if (write.getDeletedSpans().isEmpty()) {
+            return false;
+        }
         return hasUnreadDeletions()
                 || write.getDeletedSpans().stream()
                         .anyMatch(span -> span.end() != null

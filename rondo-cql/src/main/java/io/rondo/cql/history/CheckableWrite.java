@@ -1,6 +1,7 @@
 package io.rondo.cql.history;
 
 import io.rondo.protocol.api.Command;
+import io.rondo.protocol.bytes.ByteWriter;
 import io.rondo.protocol.row.Span;
 import java.util.List;
 
@@ -10,6 +11,9 @@ public interface CheckableWrite {
 
     /** It reads nothing after its first write to the workspace. */
     Command getCommand();
+
+    /** Appends the encoded {@link #getCommand}. */
+    void writeCommand(ByteWriter writer);
 
     boolean hasConditions();
 

@@ -64,12 +64,8 @@ public final class CheckedCommand implements Command {
         identity.write(writer);
         waiver.write(writer);
         writer.writeList(confirmations, (output, confirmation) -> confirmation.write(output));
-        return new CheckedCommand(
-                write,
-                identity,
-                waiver,
-                confirmations,
-                Writers.releaseToArray(writer.writeRaw(write.getCommand().encode())));
+        write.writeCommand(writer);
+        return new CheckedCommand(write, identity, waiver, confirmations, Writers.releaseToArray(writer));
     }
 
     /** Continues after the tag of {@code encoded}. */

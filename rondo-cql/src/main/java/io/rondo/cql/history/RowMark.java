@@ -1,7 +1,9 @@
 package io.rondo.cql.history;
 
 import io.rondo.protocol.bytes.ByteReader;
-import java.nio.ByteBuffer;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 
 /**
  * Says that only the writes of one clock have changed a set of rows since the entry {@code startSequence} of the history.
@@ -15,6 +17,9 @@ import java.nio.ByteBuffer;
 record RowMark(int keysHash, int versionHash, int clockId, int startSequence, long maxDriverTimestamp, int cellsHash) {
     static final int ENCODED_LENGTH = 5 * Integer.BYTES + Long.BYTES;
 
+    private static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+    private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+
     static RowMark read(byte[] bytes, int offset) {
         ByteReader reader = new ByteReader(bytes, offset);
         return new RowMark(
@@ -27,12 +32,11 @@ record RowMark(int keysHash, int versionHash, int clockId, int startSequence, lo
     }
 
     void write(byte[] bytes, int offset) {
-        ByteBuffer.wrap(bytes, offset, ENCODED_LENGTH)
-                .putInt(keysHash)
-                .putInt(versionHash)
-                .putInt(clockId)
-                .putInt(startSequence)
-                .putLong(maxDriverTimestamp)
-                .putInt(cellsHash);
+        INT.set(bytes, offset, keysHash);
+        INT.set(bytes, offset + Integer.BYTES, versionHash);
+        INT.set(bytes, offset + 2 * Integer.BYTES, clockId);
+        INT.set(bytes, offset + 3 * Integer.BYTES, startSequence);
+        LONG.set(bytes, offset + 4 * Integer.BYTES, maxDriverTimestamp);
+        INT.set(bytes, offset + 4 * Integer.BYTES + Long.BYTES, cellsHash);
     }
 }

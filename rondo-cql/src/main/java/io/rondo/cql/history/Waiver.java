@@ -28,24 +28,39 @@ public record Waiver(
     public static final Waiver COMPLETE =
             new Waiver(Suspicion.ALL, List.of(), Finding.NO_STATE, WriteIdentity.NO_FINGERPRINT, false, false, false);
 
+    private static final int CLOCK_TIMESTAMP_FLAG = 1;
+    private static final int DELETED_ROWS_FLAG = 2;
+    private static final int WINNERS_FLAG = 4;
+
+    /** Set if the three fields that only a repeated write needs follow. */
+    private static final int EVIDENCE_FLAG = 8;
+
     static Waiver read(ByteReader reader) {
+        int flags = reader.readByte();
+        boolean hasEvidence = (flags & EVIDENCE_FLAG) != 0;
         return new Waiver(
                 reader.readVarint(),
-                reader.readList(input -> CoordinatorId.decode(input.readVarlong())),
-                reader.readVarint(),
-                reader.readVarlong(),
-                reader.readBoolean(),
-                reader.readBoolean(),
-                reader.readBoolean());
+                hasEvidence ? reader.readList(input -> CoordinatorId.decode(input.readVarlong())) : List.of(),
+                hasEvidence ? reader.readVarint() : Finding.NO_STATE,
+                hasEvidence ? reader.readVarlong() : WriteIdentity.NO_FINGERPRINT,
+                (flags & CLOCK_TIMESTAMP_FLAG) != 0,
+                (flags & DELETED_ROWS_FLAG) != 0,
+                (flags & WINNERS_FLAG) != 0);
     }
 
     void write(ByteWriter writer) {
-        writer.writeVarint(suspicions)
-                .writeList(clearedCoordinators, (output, coordinator) -> output.writeVarint(coordinator.encode()))
-                .writeVarint(challengedState)
-                .writeVarint(challengedFingerprint)
-                .writeBoolean(hasClockTimestamp)
-                .writeBoolean(readsDeletedRows)
-                .writeBoolean(countsWinners);
+        boolean hasEvidence = !clearedCoordinators.isEmpty()
+                || challengedState != Finding.NO_STATE
+                || challengedFingerprint != WriteIdentity.NO_FINGERPRINT;
+        writer.writeByte((hasClockTimestamp ? CLOCK_TIMESTAMP_FLAG : 0)
+                        | (readsDeletedRows ? DELETED_ROWS_FLAG : 0)
+                        | (countsWinners ? WINNERS_FLAG : 0)
+                        | (hasEvidence ? EVIDENCE_FLAG : 0))
+                .writeVarint(suspicions);
+        if (hasEvidence) {
+            writer.writeList(clearedCoordinators, (output, coordinator) -> output.writeVarint(coordinator.encode()))
+                    .writeVarint(challengedState)
+                    .writeVarint(challengedFingerprint);
+        }
     }
 }

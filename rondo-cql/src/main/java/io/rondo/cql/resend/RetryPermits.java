@@ -98,7 +98,7 @@ final class RetryPermits {
     /** Null if the write is no retry. */
     @Nullable
     Retry usePermit(long fingerprint, ClientChannel channel, long driverTimestamp, long nowMicros) {
-        if (slotsByWrite.isEmpty()) {
+        if (slotsByWrite.isEmpty() || !slotsByWrite.containsKey(getKey(fingerprint, channel))) {
             return null;
         }
         @Nullable Retry[] retry = {null};

@@ -187,7 +187,8 @@ final class Submitter {
         CopyProtection protection = needsProtection ? execution.getCaller().findCopyProtection() : null;
         if (protection != null) {
             protection.submitWrite(
-                    new ProgramProperties(createCommand(execution, tokens, null, program, callback)),
+                    new ProgramProperties(WriteCommand.createUnencoded(tokens, program, execution.getSchemaVersion())
+                            .reportCostTo(callback)),
                     new Volatility(hasVolatileValue || isIdGenerated, hasVolatilePartitionKey),
                     callback);
         } else if (requestId == null) {
