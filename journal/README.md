@@ -97,3 +97,4 @@ versions are measured against it.
 - [Restores by ingestion](restore-imports.md)
 - [Unmerged work](unmerged-work.md)
 - [The engine inside a node](engine-in-a-node.md)
+- [Hot tokens in a saturated cluster](saturated-tokens.md): variants compared inside one cluster, and what the history still costs

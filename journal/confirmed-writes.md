@@ -51,4 +51,4 @@ Connections stalled for 50 ms in turn, while six goroutines wrote a row each by 
 | Histories | 83 of 4,524 | 75 of 4,072 | 68 of 3,820 | 1.82% |
 
 The totals are equal, but one of the four scenarios is weaker. With two alternating values and one client address, 0.6.0 had none in 1,104, and histories 34 in 2,603.
-Acknowledging a delayed, overwritten batch without running it would drop writes whose timestamps the application sets, so it was not built.
+Acknowledging a delayed, overwritten batch without running it would drop writes whose timestamps the application sets, so it was not built. [W145](bugs/W145-speculative-batch-after-a-short-stall.md) has the later fix.

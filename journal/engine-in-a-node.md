@@ -46,3 +46,5 @@ Three alternating runs at 5,000 ops/s, with 1 ms between zones:
 
 The p99 was higher in each pair. Two clusters of one build had earlier differed by 2 to 11% in CPU time and by up to 21% in segments, so this needs a quiet machine.
 One pair at the peak, after only 20 s of warm-up, cost 22.9 µs without and 29.7 with the change. The simulator sends these messages at once.
+
+**Rejected:** the CAS p99 is the number that matters, and it rose in every pair. At the peak, later outcomes also [lengthen conflicts](saturated-tokens.md). [The patch](patches/engine-tuning.patch) applies to `815723cc`.
