@@ -66,7 +66,7 @@ class ArchiveTest {
     void createArchive() throws IOException {
         archive = Archive.openForCluster(getLocation(), "", CLUSTER_ID, RANGES);
         archive.createIfAbsent();
-        scrubber = new ArchiveScrubber(archive);
+        scrubber = new ArchiveScrubber(archive, () -> {});
     }
 
     @Test
@@ -222,7 +222,7 @@ class ArchiveTest {
             // A node repeats an interval if its engine has not yet learned that it is sealed.
             writeSegment(1, second % 7 == 0 ? second - 3 : second, second + 1);
         }
-        SegmentMerger merger = new SegmentMerger(archive, directory.resolve("merge"));
+        SegmentMerger merger = new SegmentMerger(archive, directory.resolve("merge"), () -> {});
         merger.mergeSegments(1, SegmentMerger.FAN_IN - 1);
         assertThat(Retention.findMergedSegments(loadCatalog())).isEmpty();
         merger.mergeSegments(1, Long.MAX_VALUE);

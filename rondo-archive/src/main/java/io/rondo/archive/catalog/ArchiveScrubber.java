@@ -30,6 +30,7 @@ public final class ArchiveScrubber {
     private static final long MIN_OBJECT_BYTES = 256 << 10;
 
     private final Archive archive;
+    private final Runnable pacer;
 
     /** The objects that the current pass has read. */
     private final Set<String> scrubbedKeys = new HashSet<>();
@@ -37,7 +38,9 @@ public final class ArchiveScrubber {
     /** Negative after an object that exceeds one step. */
     private long creditBytes;
 
-    public ArchiveScrubber(Archive archive) {
+    /** {@code pacer} runs between small steps, and may pause the thread. */
+    public ArchiveScrubber(Archive archive, Runnable pacer) {
+        this.pacer = pacer;
         this.archive = archive;
     }
 
@@ -87,9 +90,13 @@ public final class ArchiveScrubber {
     private void scrubObject(ObjectStore.StoredObject object, boolean isReported)
             throws IOException, InterruptedException {
         try {
-            ObjectReader reader = new ObjectReader(archive, object.key(), ObjectIndex.read(archive, object), _ -> true);
-            for (int range = 0; range < archive.getRanges().getCount(); range++) {
-                reader.readRange(range, _ -> true, (_, _) -> {});
+            ObjectIndex index = ObjectIndex.read(archive, object);
+            ObjectReader reader = new ObjectReader(archive, object.key(), index, _ -> true);
+            for (int range : index.extents().stream()
+                    .mapToInt(extent -> extent.interval().range())
+                    .distinct()
+                    .toArray()) {
+                reader.readRange(range, _ -> true, (_, _) -> pacer.run());
             }
             if (isReported) {
                 archive.getStore().delete(REPORT_PREFIX + object.key());

@@ -4,6 +4,7 @@ import io.rondo.archive.store.MissingObjectException;
 import io.rondo.archive.store.TruncatedObjectException;
 import io.rondo.protocol.txn.LogInterval;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -44,7 +45,8 @@ public final class ObjectReader {
         extentsByRange = extents.stream()
                 .sorted(Comparator.comparing(ObjectIndex.Extent::interval, LogInterval.ORDER))
                 .collect(Collectors.groupingBy(extent -> extent.interval().range()));
-        endBlockIndex = findEndBlockIndex(extents);
+        endBlockIndex =
+                extents.stream().mapToInt(ObjectReader::getEndBlockIndex).max().orElse(0);
         blockOffsets = new long[index.blockLengths().size() + 1];
         for (int blockIndex = 0; blockIndex < index.blockLengths().size(); blockIndex++) {
             blockOffsets[blockIndex + 1] =
@@ -55,14 +57,16 @@ public final class ObjectReader {
     /** Visits those extents of {@code range} that match {@code filter}, ordered by their intervals. */
     public void readRange(int range, Predicate<LogInterval> filter, ExtentVisitor visitor)
             throws IOException, InterruptedException {
-        List<ObjectIndex.Extent> extents = extentsByRange.getOrDefault(range, List.of()).stream()
-                .filter(extent -> filter.test(extent.interval()))
-                .toList();
-        readParts(
-                extents.stream()
-                        .map(extent -> new LogInterval.Link<>(extent, extent.interval()))
-                        .toList(),
-                visitor);
+        List<ObjectIndex.Extent> extents = extentsByRange.get(range);
+        if (extents != null) {
+            List<LogInterval.Link<ObjectIndex.Extent>> links = new ArrayList<>(extents.size());
+            for (ObjectIndex.Extent extent : extents) {
+                if (filter.test(extent.interval())) {
+                    links.add(new LogInterval.Link<>(extent, extent.interval()));
+                }
+            }
+            readParts(links, visitor);
+        }
     }
 
     /** Visits the extents that cover {@code interval}, each with the part that its predecessors lack, if that matches {@code filter}. */
@@ -78,8 +82,10 @@ public final class ObjectReader {
 
     private void readParts(List<LogInterval.Link<ObjectIndex.Extent>> links, ExtentVisitor visitor)
             throws IOException, InterruptedException {
-        int rangeEndBlockIndex =
-                findEndBlockIndex(links.stream().map(LogInterval.Link::source).toList());
+        int rangeEndBlockIndex = 0;
+        for (LogInterval.Link<ObjectIndex.Extent> link : links) {
+            rangeEndBlockIndex = Math.max(rangeEndBlockIndex, getEndBlockIndex(link.source()));
+        }
         for (LogInterval.Link<ObjectIndex.Extent> link : links) {
             ObjectIndex.Extent extent = link.source();
             visitor.visitExtent(
@@ -145,11 +151,7 @@ public final class ObjectReader {
         fetchedOffset = offset;
     }
 
-    private static int findEndBlockIndex(List<ObjectIndex.Extent> extents) {
-        return extents.stream()
-                .filter(extent -> extent.length() > 0)
-                .mapToInt(extent -> extent.blockIndex() + 1)
-                .max()
-                .orElse(0);
+    private static int getEndBlockIndex(ObjectIndex.Extent extent) {
+        return extent.length() > 0 ? extent.blockIndex() + 1 : 0;
     }
 }

@@ -23,8 +23,11 @@ public final class SegmentMerger {
 
     private final Archive archive;
     private final Path temporaryFile;
+    private final Runnable pacer;
 
-    public SegmentMerger(Archive archive, Path temporaryFile) {
+    /** {@code pacer} runs between small steps, and may pause the thread. */
+    public SegmentMerger(Archive archive, Path temporaryFile, Runnable pacer) {
+        this.pacer = pacer;
         this.archive = archive;
         this.temporaryFile = temporaryFile;
     }
@@ -91,11 +94,13 @@ public final class SegmentMerger {
             ObjectIndex index = ObjectIndex.read(archive, input);
             readers.add(new ObjectReader(archive, input.key(), index, _ -> true));
             samples.addAll(index.clockSamples());
+            pacer.run();
         }
         try (ObjectWriter writer = new ObjectWriter(archive, temporaryFile)) {
             for (int range = 0; range < archive.getRanges().getCount(); range++) {
                 for (ObjectReader reader : readers) {
                     reader.readRange(range, _ -> true, writer::addExtent);
+                    pacer.run();
                 }
             }
             writer.finishObject(key, ClockSample.selectChanges(samples.stream()));

@@ -47,8 +47,8 @@ final class Archiver {
     }
 
     void start(Throttle baseThrottle) {
-        SegmentMerger merger =
-                new SegmentMerger(context.archive(), context.directory().resolve("merge.tmp"));
+        SegmentMerger merger = new SegmentMerger(
+                context.archive(), context.directory().resolve("merge.tmp"), context.budget()::pauseThreadIfDue);
         long maxSequenceCount = context.config().options().retentionMicros()
                 / TimeUnit.MICROSECONDS.convert(SEAL_INTERVAL)
                 / MIN_SEGMENTS_PER_RETENTION;
@@ -60,6 +60,7 @@ final class Archiver {
                 () -> merger.mergeSegments(context.nodeId(), maxSequenceCount));
         startTask("base", INTERVAL, new BaseWriter(context, baseThrottle)::writeRequestedBases);
         startTask("survey", INTERVAL, surveyor::surveyIfDue);
+        startTask("scrub", INTERVAL, surveyor::scrubIfDue);
     }
 
     List<String> listErrors() {

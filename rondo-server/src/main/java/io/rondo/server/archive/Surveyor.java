@@ -12,6 +12,7 @@ import io.rondo.protocol.ring.ArchiveConfig;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,6 +33,7 @@ final class Surveyor {
 
     private final ArchiveContext context;
     private final ArchiveScrubber scrubber;
+    private final AtomicReference<@Nullable Catalog> unscrubbedCatalog = new AtomicReference<>();
     private CatalogLoader loader;
     private Set<String> mergedInputKeys = Set.of();
     private long nextSurveyNanos = System.nanoTime();
@@ -40,7 +42,7 @@ final class Surveyor {
 
     Surveyor(ArchiveContext context) {
         this.context = context;
-        this.scrubber = new ArchiveScrubber(context.archive());
+        this.scrubber = new ArchiveScrubber(context.archive(), context.budget()::pauseThreadIfDue);
         this.loader = new CatalogLoader(context.archive());
     }
 
@@ -54,14 +56,21 @@ final class Surveyor {
         return loader.loadCatalogWithReports();
     }
 
-    void surveyIfDue() throws IOException, InterruptedException {
+    void surveyIfDue() throws IOException {
         long startNanos = System.nanoTime();
         if (!isLowestLiveNode()) {
             forgetCatalog();
         } else if (startNanos - nextSurveyNanos >= 0) {
-            Catalog catalog = surveyArchive();
+            unscrubbedCatalog.set(surveyArchive());
             nextSurveyNanos =
                     startNanos + Math.max(INTERVAL.toNanos(), INTERVAL_IN_DURATIONS * (System.nanoTime() - startNanos));
+        }
+    }
+
+    /** Takes one step after each survey. It runs on its own thread, because a busy node pauses it. */
+    void scrubIfDue() throws IOException, InterruptedException {
+        Catalog catalog = unscrubbedCatalog.getAndSet(null);
+        if (catalog != null) {
             scrubber.scrubNextObjects(catalog);
         }
     }
