@@ -176,6 +176,8 @@ final class Components {
                 self,
                 ring,
                 failureDetector,
+                flowControl,
+                scheduler,
                 roundTrips,
                 retransmitter,
                 outbox,

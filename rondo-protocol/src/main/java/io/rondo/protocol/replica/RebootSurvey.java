@@ -11,10 +11,12 @@ import io.rondo.protocol.ring.Placement;
 import io.rondo.protocol.ring.Ring;
 import io.rondo.protocol.runtime.Address;
 import io.rondo.protocol.runtime.FailureDetector;
+import io.rondo.protocol.runtime.FlowControl;
 import io.rondo.protocol.runtime.Identity;
 import io.rondo.protocol.runtime.Outbox;
 import io.rondo.protocol.runtime.Retransmitter;
 import io.rondo.protocol.runtime.RoundTrips;
+import io.rondo.protocol.runtime.Scheduler;
 import io.rondo.protocol.state.RangeState;
 import io.rondo.protocol.state.ReplicaState;
 import io.rondo.protocol.state.TokenEntry;
@@ -25,6 +27,7 @@ import io.rondo.protocol.txn.TxnRef;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -42,9 +45,13 @@ import java.util.stream.Stream;
  * only together with those of all replicas. See journal/reboot-survey.md.
  */
 public final class RebootSurvey {
+    private record Recipient(int range, int nodeId) {}
+
     private final Identity self;
     private final Ring ring;
     private final FailureDetector failureDetector;
+    private final FlowControl flowControl;
+    private final Scheduler scheduler;
     private final RoundTrips roundTrips;
     private final Retransmitter.Retry retry;
     private final Outbox outbox;
@@ -59,6 +66,8 @@ public final class RebootSurvey {
     /** The ranges whose survey has ended, and would be lost in a crash. */
     private final Set<Integer> unsyncedRanges = new TreeSet<>();
 
+    private final Map<Recipient, Long> sentMicrosByRecipient = new HashMap<>();
+
     private final Set<TxnRef> doubtfulRefs = new LinkedHashSet<>();
 
     /** By node ID, the incarnation that has last surveyed this engine. No message of an earlier one outlasts this process. */
@@ -71,6 +80,8 @@ public final class RebootSurvey {
             Identity self,
             Ring ring,
             FailureDetector failureDetector,
+            FlowControl flowControl,
+            Scheduler scheduler,
             RoundTrips roundTrips,
             Retransmitter retransmitter,
             Outbox outbox,
@@ -81,6 +92,8 @@ public final class RebootSurvey {
         this.self = self;
         this.ring = ring;
         this.failureDetector = failureDetector;
+        this.flowControl = flowControl;
+        this.scheduler = scheduler;
         this.roundTrips = roundTrips;
         this.retry = retransmitter.createRetry(this::advanceSurveys);
         this.outbox = outbox;
@@ -111,6 +124,7 @@ public final class RebootSurvey {
         List<Integer> indexes = List.copyOf(repliesByRange.keySet());
         repliesByRange.clear();
         doubtfulRefs.clear();
+        sentMicrosByRecipient.clear();
         setEvidence(new DiskEvidence(Set.of(), Set.of()));
         for (int index : indexes) {
             RangeState range = state.findRange(index);
@@ -194,16 +208,25 @@ public final class RebootSurvey {
         long timeoutMicros = 0;
         for (int range : List.copyOf(repliesByRange.keySet())) {
             if (!endSurveyIfComplete(range) && !hasMissingPeer(range)) {
-                Survey survey = new Survey(range, ring.getPlacementEpoch(range), self.getIncarnation());
-                streamUnsurveyedPeerIds(range)
-                        .filter(peerId -> !failureDetector.isSuspected(peerId))
-                        .forEach(peerId -> outbox.send(peerId, survey));
+                streamUnsurveyedPeerIds(range).forEach(peerId -> sendSurvey(range, peerId));
                 timeoutMicros = Math.max(timeoutMicros, roundTrips.getTimeoutMicros(ring.getShards(range)));
             }
         }
         if (timeoutMicros > 0) {
             retry.schedule(timeoutMicros);
         }
+    }
+
+    /** A reply lists every transaction of the range, so a survey is repeated only once a later ping shows that it was lost. */
+    private void sendSurvey(int range, int peerId) {
+        Recipient recipient = new Recipient(range, peerId);
+        Long sentMicros = sentMicrosByRecipient.get(recipient);
+        if (sentMicros != null && !flowControl.hasProcessed(peerId, sentMicros)) {
+            flowControl.requestAcknowledgement(peerId, sentMicros);
+            return;
+        }
+        sentMicrosByRecipient.put(recipient, scheduler.getNowMicros());
+        outbox.send(peerId, new Survey(range, ring.getPlacementEpoch(range), self.getIncarnation()));
     }
 
     private boolean endSurveyIfComplete(int index) {
@@ -217,8 +240,8 @@ public final class RebootSurvey {
         if (range != null && replies != null) {
             observer.countEvent(Event.RANGE_SURVEYED);
             endListener.accept(range, adoptReplies(range, List.copyOf(replies.values())));
- unsyncedRanges.add(index);
- outbox.runAfterSync(() -> unsyncedRanges.remove(index));
+            unsyncedRanges.add(index);
+            outbox.runAfterSync(() -> unsyncedRanges.remove(index));
         }
         return true;
     }

@@ -4,6 +4,7 @@ import static io.rondo.simulator.scenario.Packets.decisions;
 import static io.rondo.simulator.scenario.Packets.involving;
 import static io.rondo.simulator.scenario.Packets.ofType;
 import static io.rondo.simulator.scenario.Packets.sentBy;
+import static io.rondo.simulator.scenario.Packets.sentTo;
 import static io.rondo.simulator.scenario.Scenario.MILLISECOND;
 import static io.rondo.simulator.scenario.Scenario.SECOND;
 import static io.rondo.simulator.scenario.Scenario.TOKEN_A;
@@ -14,6 +15,7 @@ import io.rondo.protocol.Engine;
 import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.message.Promise;
 import io.rondo.protocol.message.RestartNotice;
+import io.rondo.protocol.message.Survey;
 import io.rondo.protocol.ring.NodeSet;
 import io.rondo.simulator.cluster.Machine;
 import io.rondo.simulator.workload.Operation;
@@ -70,6 +72,20 @@ class RebootScenarioTest {
         scenario.runFor(2 * SECOND);
         scenario.awaitSuccess(scenario.append(coordinatorId, TOKEN_A));
         scenario.finish();
+    }
+
+    @Test
+    void surveyIsRepeatedOnlyIfItWasLost() {
+        Interception surveys = scenario.observe(ofType(Survey.class).and(sentTo(4)));
+        Interception lostSurveys = scenario.block(ofType(Survey.class).and(sentTo(5)));
+        ContentionScenarioTest.delayPackets(scenario, sentBy(4), 200 * MILLISECOND);
+        scenario.reboot(1);
+        scenario.runFor(150 * MILLISECOND);
+        assertThat(surveys.getPayloads()).hasSize(1);
+
+        lostSurveys.remove();
+        scenario.runFor(2 * SECOND);
+        assertThat(scenario.getEngine(1).listAwaitedPeerIds()).isEmpty();
     }
 
     /** Node 1 has lost its acceptance, or its vote and its commit record. */
