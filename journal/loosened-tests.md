@@ -99,3 +99,6 @@ A model that wrote none of these changes compared them with `c3314bcd`, by readi
 - `ArchiveIT` damages every base copy of a range. It failed once when it damaged one; that a second copy existed is inferred from the code.
 - `Residues` in the simulator gained three allowances after seeds failed: W92, U69, and a winning CAS that is marked as idempotent.
 - `NativeProtocolTest` tolerates timeouts for mutated frames, and the test of concurrent password changes accepts two errors.
+
+The resend pattern with two Python sessions on one row failed in 4 of 150 runs, each time because both processes had stamped an equal write in the same microsecond (U61).
+It now allows one `WriteTimeout` for each such pair that its proxy has seen, and no other error. Nobody else has checked this change.

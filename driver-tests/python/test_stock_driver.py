@@ -102,6 +102,4 @@ class StockDriverTest(unittest.TestCase):
 
     def test_errors_have_their_types(self) -> None:
         self.assertRaises(AlreadyExists, self.session.execute, "CREATE TABLE items (k int PRIMARY KEY)")
-        self.assertRaisesRegex(
-            InvalidRequest, "materialized views", self.session.execute, "DROP MATERIALIZED VIEW v"
-        )
+        self.assertRaisesRegex(InvalidRequest, "materialized views", self.session.execute, "DROP MATERIALIZED VIEW v")

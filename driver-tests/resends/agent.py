@@ -21,7 +21,7 @@ import os
 import re
 import struct
 import sys
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager
 from pathlib import Path
@@ -97,6 +97,8 @@ class Agent:
         self.restamp: Callable[[int], int] = lambda timestamp: timestamp + skew_micros
         self.faults_by_key: dict[int, Handler] = {}
         self.frame_counts: Counter[int] = Counter()
+        # For each key, the values and the timestamp of every write frame.
+        self.stamped_values_by_key: defaultdict[int, set[tuple[bytes, ...]]] = defaultdict(set)
         self.proxy = Proxy(
             HOSTS,
             next(_ports),
@@ -132,6 +134,8 @@ class Agent:
         if request.text.startswith(("UPDATE", "INSERT", "DELETE")):
             key = int.from_bytes(request.values[-1]) if request.values else int(re.findall(r"k=(\d+)", request.text)[0])
             self.frame_counts[key] += 1
+            if request.has_timestamp:
+                self.stamped_values_by_key[key].add((*request.values, request.frame[-8:]))
             handler = self.faults_by_key.get(key, handler)
         await handler(connection, request)
 

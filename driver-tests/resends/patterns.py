@@ -27,6 +27,13 @@ class Pattern:
     residue: str = ""
 
 
+def count_python_twins(agents: list[Agent], keys: range) -> int:
+    """Count the writes to `keys` that two Python processes have sent with equal values in the same microsecond."""
+    if len(agents) == 1 or agents[0].driver != "python":
+        return 0
+    return sum(len(agents[0].stamped_values_by_key[key] & agents[1].stamped_values_by_key[key]) for key in keys)
+
+
 async def check_pattern(context: Context, agents: list[Agent], pattern: Pattern) -> None:
     first_key, is_sequential = allocate_key(), pattern.thread_count == 1
     keys = range(first_key, first_key + pattern.row_count)
@@ -52,6 +59,8 @@ async def check_pattern(context: Context, agents: list[Agent], pattern: Pattern)
     is_stock_java = agents[0].driver == "java" and not context.has_plugin
     has_extra_frames = frame_count > pattern.write_count * (2.1 if is_stock_java else 1.1)
     residue = pattern.residue or ("C1" if is_stock_java and agents[0].options == "noretry" else "")
+    if set(outcomes) == {"ok", "WriteTimeout"} and outcomes["WriteTimeout"] <= count_python_twins(agents, keys):
+        residue = "C5"
     context.report_verdict(
         agents[0],
         f"no fault: {pattern.name}",

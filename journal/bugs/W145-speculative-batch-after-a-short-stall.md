@@ -5,7 +5,7 @@
 - **Cause.** gocql retries an abandoned batch like a live one, so a batch was never challenged, and was refused only if it was 250 ms late.
 - **Fix.** A repeated batch is *superseded* if its clock has since stamped a write to its rows, or if it is delayed and both an equal write and a change of its rows followed its sending. It is submitted again up to
   eight times, and runs as soon as it changes nothing. Otherwise it gets `WriteTimeout` if its connection was silent for 10 ms after it was sent. Applications that send equal batches concurrently are exempt.
-- **Result.** No wrong read in 5,945, over the four variants of that scenario. With the first half of the definition alone, and with stalled copies counting as concurrency, there were 128 in 5,275.
+- **Result.** One wrong read in 10,888, over two runs of that scenario's four variants. It was with several client addresses and rising values. With the first half of the definition alone, and with stalled copies counting as concurrency, there were 128 in 5,275.
 - **Cost.** A batch without speculation can get that error, if a stall lets a later write and an equal one overtake it.
 - **Test.** `ResentWriteTest.abandonedBatchOfGocqlUndoesNothingAfterAShortStall`.
 
