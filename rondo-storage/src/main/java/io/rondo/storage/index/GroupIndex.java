@@ -47,6 +47,7 @@ public final class GroupIndex {
     /** Entries that may be obsolete, because a row of theirs was deleted, or a scan has found none. */
     private final Set<Entry> uncheckedEntries = new LinkedHashSet<>();
 
+    private final WriteOnceBound bufferBound = new WriteOnceBound();
     private final BitSet rebuildNumbers = new BitSet();
     private @Nullable Rebuild rebuild;
 
@@ -77,6 +78,7 @@ public final class GroupIndex {
     public List<Row> takeChangedRows(long sequence) {
         checkEntries();
         takenSequence = sequence;
+        table.getFileBound().raiseTo(bufferBound.getHighestPrefix());
         return table.takeChangedRows(sequence);
     }
 
@@ -103,6 +105,18 @@ public final class GroupIndex {
         }
     }
 
+    /** Must see every write, even those that {@link #apply} need not. */
+    public void recordWriteOnceKeys(List<Write> writes) {
+        for (int index = 0; index < writes.size(); index++) {
+            bufferBound.addKey(writes.get(index).key());
+        }
+    }
+
+    /** Whether {@code key} is a write-once key above all of those in the table files, as that of a new request ID is. */
+    public boolean isAboveAllFiles(byte[] key) {
+        return table.getFileBound().excludesKey(key) && !table.isUnknown(IndexSegment.getNumber(Keys.getToken(key)));
+    }
+
     /** Forgets groups that no scan will select again. Compactions remove their rows without a write. */
     public void removeGroups(IntPredicate isRetiredGroup) {
         table.updateExisting(segment -> segment.removeGroups(isRetiredGroup));
@@ -111,6 +125,7 @@ public final class GroupIndex {
     /** Adds a file's rows. Returns a row that must be durable before the ingestion, since the stored index lacks them. */
     public Row startIngestion(FileIndex file) {
         ingestionCount++;
+        table.getFileBound().raiseTo(file.getWriteOnceBound().getHighestPrefix());
         file.getSegments().forEach((number, added) -> {
             table.update(number, segment -> {
                 segment.addAll(added, table.getTokenCount());
@@ -215,6 +230,7 @@ public final class GroupIndex {
         loop.execute(() -> source.read(List.of(span), Long.MAX_VALUE, pages -> {
             if (pages != null) {
                 Page page = pages.getFirst();
+                page.rows().forEach(row -> table.getFileBound().addKey(row.key()));
                 page.rows()
                         .forEach(row -> current.segment()
                                 .addRow(row.key(), row.key().length + row.value().length, table.getTokenCount()));

@@ -13,13 +13,14 @@ import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The segments of one event loop, and their stored form: a row for each segment, and a root with the sum of their checksums
- * and the sequence of the loop's last flushed write. Rows that do not match the root, as in a store of an earlier release or
+ * The segments of one event loop, and their stored form: a row for each segment, and a root with the sum of their checksums,
+ * the sequence of the loop's last flushed write and its {@link WriteOnceBound}. Rows that do not match the root, as in a store of an earlier release or
  * after the loss of a block, leave every segment <em>unknown</em>.
  */
 final class SegmentTable {
     private static final int ROOT_NUMBER = IndexSegment.COUNT;
     private static final int INVALIDATION_NUMBER = ROOT_NUMBER + 1;
+    private static final int ROOT_LENGTH = 3 * Long.BYTES;
     private static final byte[] EMPTY_VALUE = {};
     private static final byte[] UNKNOWN_VALUE = {0};
 
@@ -28,6 +29,10 @@ final class SegmentTable {
     private final BitSet unknownNumbers = new BitSet();
     private final BitSet changedNumbers = new BitSet();
     private final int[] storedChecksums = new int[IndexSegment.COUNT];
+
+    /** Covers the known segments of the table files, and of the write buffers that have been frozen. */
+    private final WriteOnceBound fileBound = new WriteOnceBound();
+
     private int tokenCount;
 
     /** Creates the table of a store without rows. */
@@ -41,6 +46,9 @@ final class SegmentTable {
         Arrays.fill(values, EMPTY_VALUE);
         rows.forEach(row -> values[ByteBuffer.wrap(row.key()).getShort(keyPrefix.length)] = row.value());
         Arrays.setAll(storedChecksums, number -> computeChecksum(values[number]));
+        if (values[ROOT_NUMBER].length == ROOT_LENGTH) {
+            fileBound.raiseTo(ByteBuffer.wrap(values[ROOT_NUMBER]).getLong(ROOT_LENGTH - Long.BYTES));
+        }
         boolean isValid = Arrays.equals(values[ROOT_NUMBER], encodeRoot(sequence))
                 && (values[INVALIDATION_NUMBER].length == 0
                         || ByteBuffer.wrap(values[INVALIDATION_NUMBER]).getLong() < sequence);
@@ -73,6 +81,10 @@ final class SegmentTable {
         return new Row(
                 createKey(INVALIDATION_NUMBER),
                 ByteBuffer.allocate(Long.BYTES).putLong(sequence).array());
+    }
+
+    WriteOnceBound getFileBound() {
+        return fileBound;
     }
 
     boolean isUnknown(int number) {
@@ -159,9 +171,10 @@ final class SegmentTable {
     }
 
     private byte[] encodeRoot(long sequence) {
-        return ByteBuffer.allocate(2 * Long.BYTES)
+        return ByteBuffer.allocate(ROOT_LENGTH)
                 .putLong(sequence)
                 .putLong(Arrays.stream(storedChecksums).asLongStream().sum())
+                .putLong(fileBound.getHighestPrefix())
                 .array();
     }
 

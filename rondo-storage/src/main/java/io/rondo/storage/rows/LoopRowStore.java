@@ -81,7 +81,7 @@ public final class LoopRowStore implements RowStore {
         cache = new RowCache(options.rowCacheBytes(), host::executeLookup);
         directReader = new DirectReader(
                 DirectIo.isSupported(options.directory()), task -> host.executeOnLoop(loopIndex, task));
-        reader = new RowReader(database, host, loopIndex, buffers, cache, directReader);
+        reader = new RowReader(database, host, loopIndex, buffers, cache, directReader, this::isAboveAllFiles);
         snapshots = new RowSnapshots(database, host, loopIndex, buffers, 2 * fullBytes);
         exporter = new BlockExporter(database, host, loopIndex, buffers);
         byte[] indexPrefix = StoreMetadata.createIndexPrefix(loopIndex);
@@ -101,6 +101,7 @@ public final class LoopRowStore implements RowStore {
             return;
         }
         buffers.addChange(journalPosition, writes);
+        groupIndex.recordWriteOnceKeys(writes);
         boolean mayAddRows = cache.apply(writes);
         if (mayAddRows || mayReplaceRemovedRow(writes)) {
             groupIndex.apply(writes, mayAddRows);
@@ -112,6 +113,10 @@ public final class LoopRowStore implements RowStore {
             flushFullBuffer();
             scheduleDetachment();
         }
+    }
+
+    private boolean isAboveAllFiles(byte[] key) {
+        return groupIndex.isAboveAllFiles(key);
     }
 
     /** The cache can hold a row that a compaction has removed, and whose token has therefore left the index. */

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,6 +58,7 @@ final class RowReader {
     private final WriteBuffers buffers;
     private final RowCache cache;
     private final LoopLookups loopLookups;
+    private final Predicate<byte[]> isAboveAllFiles;
 
     /** Such as a queue with a long run of deleted rows. */
     private final TokenCounts slowTokens = new TokenCounts(SLOW_TOKEN_COUNT, MIN_SLOW_READ_COUNT);
@@ -151,7 +153,9 @@ final class RowReader {
             int loopIndex,
             WriteBuffers buffers,
             RowCache cache,
-            DirectReader directReader) {
+            DirectReader directReader,
+            Predicate<byte[]> isAboveAllFiles) {
+        this.isAboveAllFiles = isAboveAllFiles;
         this.database = database;
         this.host = host;
         this.loopIndex = loopIndex;
@@ -222,7 +226,9 @@ final class RowReader {
 
     private @Nullable Page readUncachedKey(Span span, boolean canProbeFilters) {
         Page page = SpanRead.readKey(span, buffers.listBuffersSince(buffers.getFlushCount()));
-        if (page == null && canProbeFilters && database.getTables().isCertainlyAbsent(span.start())) {
+        if (page == null
+                && (isAboveAllFiles.test(span.start())
+                        || (canProbeFilters && database.getTables().isCertainlyAbsent(span.start())))) {
             page = Page.EMPTY;
         }
         if (page != null) {
@@ -313,6 +319,11 @@ final class RowReader {
         for (int index = 0; index < read.spans.size() && byteCount <= read.maxBytes; index++) {
             SpanRead spanRead = read.spanReads.get(index);
             Page page = spanRead.findPage(cache, readBuffers);
+            if (page == null
+                    && spanRead.getSpan().end() == null
+                    && isAboveAllFiles.test(spanRead.getSpan().start())) {
+                page = Page.EMPTY;
+            }
             boolean isLastPage = page != null && pages.size() == read.spans.size() - 1;
             long spanBytes = shouldRelease && !isLastPage ? spanRead.releaseUnneededRows(readBuffers, page) : 0;
             retainedBytes += spanBytes;

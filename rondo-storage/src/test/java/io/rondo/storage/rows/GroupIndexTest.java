@@ -11,6 +11,7 @@ import io.rondo.protocol.row.RowFilter;
 import io.rondo.protocol.row.Span;
 import io.rondo.protocol.row.Write;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -143,6 +144,51 @@ class GroupIndexTest {
 
         assertThat(scanRows(SPARSE_GROUP, 100)).isEmpty();
         assertThat(countReads()).isEqualTo(readCount);
+    }
+
+    @Test
+    void newWriteOnceKeysNeedNoFileRead() throws IOException {
+        IntStream.range(0, TOKEN_COUNT).forEach(index -> write(createWriteOnceRow(index, 1)));
+        for (int flush = 0; flush < 10; flush++) {
+            IntStream.range(0, TOKEN_COUNT).forEach(index -> write(createRow(index, DENSE_GROUP, 0)));
+            fixture.flushWrites();
+        }
+        crashAndReplay();
+
+        for (int index = 0; index < 20 * TOKEN_COUNT; index++) {
+            byte[] key = createWriteOnceRow(index % TOKEN_COUNT, 2 + index).key();
+            assertThat(fixture.readPage(Span.ofKey(key)).rows()).isEmpty();
+        }
+        assertThat(fixture.getLoop().getReadCount(ReadSource.FILES)).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void writeOnceKeyIsFoundAfterAFlushOrAnImportAndACrash(boolean isImported) throws IOException {
+        write(createWriteOnceRow(0, 1));
+        Write.Put row = createWriteOnceRow(9, 5);
+        if (isImported) {
+            importRow(row);
+        } else {
+            write(row);
+            fixture.flushWrites();
+        }
+        assertThat(fixture.readPage(Span.ofKey(row.key())).rows()).hasSize(1);
+
+        fixture.crash();
+        assertThat(fixture.readPage(Span.ofKey(row.key())).rows()).hasSize(1);
+
+        fixture.crash();
+        scanRows(SPARSE_GROUP, 100);
+        assertThat(fixture.readPage(Span.ofKey(row.key())).rows()).hasSize(1);
+    }
+
+    private static Write.Put createWriteOnceRow(int tokenIndex, int time) {
+        byte[] key = ByteBuffer.wrap(Keys.allocate(tokenIndex * TOKEN_STRIDE, 1 + Integer.BYTES))
+                .put(Keys.TOKEN_LENGTH, Keys.WRITE_ONCE_KIND)
+                .putInt(Keys.TOKEN_LENGTH + 1, time)
+                .array();
+        return new Write.Put(key, new byte[1]);
     }
 
     @Test
