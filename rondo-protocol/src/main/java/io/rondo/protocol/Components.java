@@ -242,7 +242,7 @@ final class Components {
                 diskSpaceGuard,
                 stalls,
                 voteHold);
-        credits = new CreditIssuer(settings.limits(), ring, scheduler, healthReports, observer);
+        credits = new CreditIssuer(settings.limits(), ring, scheduler, healthReports);
         admission = new AdmissionController(self, settings, scheduler, failureDetector, credits, observer, capacity);
         acceptor = new Acceptor(
                 self,
@@ -356,6 +356,7 @@ final class Components {
                 schemaFence,
                 capacity,
                 admission,
+                credits,
                 coordinator,
                 host.largeRowTokens());
         forwardedCommands = new ForwardedCommandHandler(

@@ -233,6 +233,7 @@ final class Dispatcher {
             case Pong pong -> {
                 components.peers.onPong(sender.nodeId(), pong);
                 components.admission.pollSoon();
+                components.batcher.getForwarder().onPong(sender.nodeId(), pong);
                 components.healthReports.sendReportIfDue(sender);
             }
             case ResponseReport report -> components.responseQueries.onReport(report);
@@ -246,7 +247,10 @@ final class Dispatcher {
     private void answerPing(Address sender, Ping ping) {
         components.diskSpaceGuard.sendReportIfUnderPressure(sender);
         components.survey.sendReportIfWaiting(sender);
-        components.outbox.send(sender, components.credits.createPong(sender.nodeId(), ping));
+        components.outbox.send(
+                sender,
+                components.credits.createPong(
+                        sender.nodeId(), ping, components.forwardedCommands.getAcceptingIncarnation()));
     }
 
     /** Without the definition, this replica has the outcome already, or treats the message as lost. */

@@ -1,8 +1,6 @@
 package io.rondo.protocol.admission;
 
 import io.rondo.protocol.Limits;
-import io.rondo.protocol.host.Event;
-import io.rondo.protocol.host.Observer;
 import io.rondo.protocol.message.Ping;
 import io.rondo.protocol.message.Pong;
 import io.rondo.protocol.ring.Ring;
@@ -18,11 +16,13 @@ import java.util.Arrays;
 public final class CreditIssuer {
     private static final int MAX_GROWTH_FACTOR = 4;
 
+    /** The JIT compiler has finished the request path after about this many requests. */
+    private static final int WARM_REQUEST_COUNT = 100_000;
+
     private final Limits limits;
     private final Ring ring;
     private final Scheduler scheduler;
     private final HealthReports healthReports;
-    private final Observer observer;
 
     // An interval lasts at least the target delay.
     private int[] requestCountsByNode = {};
@@ -37,10 +37,10 @@ public final class CreditIssuer {
     private double previousRequestCount;
     private long previousDelayMicros;
     private Scheduler.Timer measurement = Scheduler.Timer.NONE;
+    private int totalRequestCount;
     private long sheddingUntilMicros = Long.MIN_VALUE;
 
-    public CreditIssuer(Limits limits, Ring ring, Scheduler scheduler, HealthReports healthReports, Observer observer) {
-        this.observer = observer;
+    public CreditIssuer(Limits limits, Ring ring, Scheduler scheduler, HealthReports healthReports) {
         this.limits = limits;
         this.ring = ring;
         this.scheduler = scheduler;
@@ -53,6 +53,12 @@ public final class CreditIssuer {
             requestCountsByNode = Arrays.copyOf(requestCountsByNode, nodeId + 1);
         }
         maxRequestCount = Math.max(maxRequestCount, ++requestCountsByNode[nodeId]);
+        totalRequestCount = Math.min(WARM_REQUEST_COUNT, totalRequestCount + 1);
+    }
+
+    /** See {@link Pong#requestCount}. */
+    public int getTotalRequestCount() {
+        return totalRequestCount;
     }
 
     /** Measures the iteration that has brought a ping, because no timer may be due. */
@@ -92,9 +98,14 @@ public final class CreditIssuer {
         sheddingUntilMicros = scheduler.getNowMicros() + durationMicros;
     }
 
-    public Pong createPong(int nodeId, Ping ping) {
+    public Pong createPong(int nodeId, Ping ping, int acceptingIncarnation) {
         long delayMicros = Math.max(maxDelayMicros, previousDelayMicros);
-        return new Pong(ping.sentMicros(), computeCredit(nodeId, delayMicros), delayMicros);
+        return new Pong(
+                ping.sentMicros(),
+                computeCredit(nodeId, delayMicros),
+                delayMicros,
+                totalRequestCount,
+                acceptingIncarnation);
     }
 
     private void recordDelay(long dueMicros) {
@@ -106,7 +117,6 @@ public final class CreditIssuer {
             return Pong.UNLIMITED_CREDIT;
         } else if (scheduler.getNowMicros() < sheddingUntilMicros
                 && !healthReports.getOtherReplicas().contains(nodeId)) {
-            observer.countEvent(Event.CREDIT_DENIED);
             return 0;
         }
         double headroom = (double) limits.targetDelayMicros() / Math.max(1, delayMicros);

@@ -3,6 +3,7 @@ package io.rondo.protocol.coordinator;
 import io.rondo.protocol.Settings;
 import io.rondo.protocol.admission.AdmissionController;
 import io.rondo.protocol.admission.Capacity;
+import io.rondo.protocol.admission.CreditIssuer;
 import io.rondo.protocol.api.Callback;
 import io.rondo.protocol.api.Command;
 import io.rondo.protocol.host.LargeRowTokens;
@@ -42,6 +43,7 @@ public final class Batcher {
             LongSupplier schemaFence,
             Capacity capacity,
             AdmissionController admission,
+            CreditIssuer credits,
             Coordinator coordinator,
             LargeRowTokens largeRowTokens) {
         this.largeRowTokens = largeRowTokens;
@@ -55,7 +57,7 @@ public final class Batcher {
         this.admission = admission;
         this.coordinator = coordinator;
         this.contendedTokens = new ContendedTokens(scheduler, settings.limits().leaseMicros());
-        this.forwarder = new CommandForwarder(this);
+        this.forwarder = new CommandForwarder(this, credits);
         this.conflicts = new ConflictScheduler(this);
     }
 

@@ -1,9 +1,11 @@
 package io.rondo.protocol.coordinator;
 
+import io.rondo.protocol.admission.CreditIssuer;
 import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.host.Event;
 import io.rondo.protocol.message.CommandResults;
 import io.rondo.protocol.message.ForwardedCommands;
+import io.rondo.protocol.message.Pong;
 import io.rondo.protocol.ring.Shards;
 import io.rondo.protocol.runtime.Retransmitter;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -26,11 +28,13 @@ public final class CommandForwarder {
 
     /** What this engine knows of a preferred coordinator. */
     private static final class Destination {
-        /** Known only while results arrive. After an idle period the node must respond first, so its failure meanwhile loses no request. */
+        /** Known only while results or pongs arrive. After an idle period the node must respond first, so its failure meanwhile loses no request. */
         int incarnation = UNKNOWN_INCARNATION;
 
+        long lastResponseMicros;
         long lastResultMicros;
         long maxAnsweredSequence;
+        boolean hasUnboundTransfers;
         long avoidedUntilMicros = Long.MIN_VALUE;
     }
 
@@ -50,22 +54,25 @@ public final class CommandForwarder {
             this.nodeId = nodeId;
             this.homeToken = homeToken;
             this.destination = getDestination(nodeId);
-            if (batcher.scheduler.getNowMicros() - destination.lastResultMicros
-                    > batcher.getLongWaitMicros(batcher.getShards(homeToken))) {
-                destination.incarnation = UNKNOWN_INCARNATION;
-            }
-            this.incarnation = destination.incarnation;
+            boolean isAlive = batcher.scheduler.getNowMicros() - destination.lastResponseMicros
+                    <= batcher.getLongWaitMicros(batcher.getShards(homeToken));
+            this.incarnation = nodeId == coordinator.self.getNodeId()
+                    ? coordinator.self.getIncarnation()
+                    : isAlive ? destination.incarnation : UNKNOWN_INCARNATION;
+            destination.hasUnboundTransfers |= incarnation == UNKNOWN_INCARNATION;
         }
     }
 
     private final Batcher batcher;
     private final Coordinator coordinator;
+    private final CreditIssuer credits;
     private final Int2ObjectMap<Destination> destinations = new Int2ObjectOpenHashMap<>();
     private final Long2ObjectMap<Transfer> unsentByHomeToken = new Long2ObjectOpenHashMap<>();
     private final Long2ObjectSortedMap<Transfer> transfersBySequence = new Long2ObjectLinkedOpenHashMap<>();
     private long lastSequence;
 
-    CommandForwarder(Batcher batcher) {
+    CommandForwarder(Batcher batcher, CreditIssuer credits) {
+        this.credits = credits;
         this.batcher = batcher;
         this.coordinator = batcher.coordinator;
     }
@@ -94,13 +101,21 @@ public final class CommandForwarder {
         return true;
     }
 
+    public void onPong(int nodeId, Pong pong) {
+        Destination destination = getDestination(nodeId);
+        destination.lastResponseMicros = batcher.scheduler.getNowMicros();
+        destination.incarnation = pong.acceptingIncarnation() == UNKNOWN_INCARNATION
+                ? UNKNOWN_INCARNATION
+                : Math.max(destination.incarnation, pong.acceptingIncarnation());
+    }
+
     public void onResults(int nodeId, CommandResults results) {
         if (results.receiverIncarnation() != coordinator.self.getIncarnation()) {
             return;
         }
         Destination destination = getDestination(nodeId);
-        boolean wasKnown = destination.incarnation != UNKNOWN_INCARNATION;
         destination.lastResultMicros = batcher.scheduler.getNowMicros();
+        destination.lastResponseMicros = destination.lastResultMicros;
         if (results.isAccepting()) {
             destination.incarnation = Math.max(destination.incarnation, results.senderIncarnation());
         } else {
@@ -109,7 +124,8 @@ public final class CommandForwarder {
                     destination.lastResultMicros + batcher.settings.limits().leaseMicros();
         }
         results.entries().forEach(this::finishRequest);
-        if (!wasKnown) {
+        if (destination.hasUnboundTransfers) {
+            destination.hasUnboundTransfers = false;
             transfersBySequence.values().stream()
                     .filter(transfer -> transfer.nodeId == nodeId && transfer.incarnation == UNKNOWN_INCARNATION)
                     .distinct()
@@ -134,23 +150,28 @@ public final class CommandForwarder {
                 .toList();
     }
 
-    /** The first voter, in an order that depends on {@code homeToken}, that is prompt and accepts commands; or 0 if there is none. */
+    /** The first voter, in an order that depends on {@code homeToken}, that is prompt and warm, and accepts commands; or 0 if there is none. */
     private int findPreferredNode(long homeToken) {
         if (!batcher.ring.getFeatureLevel().supportsRelease07()) {
             return coordinator.self.getNodeId(); // The event loops of this node still share one queue.
         }
         Shards shards = batcher.getShards(homeToken);
         // A preferred coordinator is busier than the other voters, which must not cost it its role.
-        int promptMask = batcher.roundTrips.getPromptMask(
+        int mask = batcher.roundTrips.getPromptMask(
                 shards,
                 coordinator.outbox.getExpectedSyncMicros(),
                 batcher.settings.limits().longWaitMicros());
+        for (int index = 0; index < shards.voters().size(); index++) {
+            if (batcher.scheduler.getNowMicros()
+                    < getDestination(shards.voters().get(index)).avoidedUntilMicros) {
+                mask &= ~(1 << index);
+            }
+        }
+        mask = batcher.roundTrips.selectWarm(shards, mask, credits.getTotalRequestCount());
         for (int offset = 0; offset < shards.voters().size(); offset++) {
-            int nodeId = shards.voters()
-                    .get(Math.floorMod(homeToken + offset, shards.voters().size()));
-            if ((promptMask & shards.getBit(nodeId)) != 0
-                    && batcher.scheduler.getNowMicros() >= getDestination(nodeId).avoidedUntilMicros) {
-                return nodeId;
+            int index = Math.floorMod(homeToken + offset, shards.voters().size());
+            if ((mask & 1 << index) != 0) {
+                return shards.voters().get(index);
             }
         }
         return 0;
@@ -201,7 +222,8 @@ public final class CommandForwarder {
     private void onTimeout(Transfer transfer) {
         boolean isUnreachable = coordinator.failureDetector.isSilentBeyondQueueDelay(
                         transfer.nodeId, batcher.settings.limits().longWaitMicros())
-                || transfer.destination.incarnation > transfer.incarnation;
+                || (transfer.incarnation != UNKNOWN_INCARNATION
+                        && transfer.destination.incarnation > transfer.incarnation);
         boolean mayHaveRun = transfer.incarnation != UNKNOWN_INCARNATION;
         long nowMicros = batcher.scheduler.getNowMicros();
         for (long sequence : transfer.requestsBySequence.keySet().toLongArray()) {
@@ -260,13 +282,14 @@ public final class CommandForwarder {
     }
 
     private ForwardedCommands createMessage(Transfer transfer) {
-        long nowMicros = batcher.scheduler.getNowMicros();
+        // A command that starts at its deadline must still have the time for both messages.
+        long returnMicros = batcher.scheduler.getNowMicros() + batcher.roundTrips.getExpectedMicros(transfer.nodeId);
         List<ForwardedCommands.Entry> entries = new ArrayList<>(transfer.requestsBySequence.size());
         for (Long2ObjectMap.Entry<Request> entry : transfer.requestsBySequence.long2ObjectEntrySet()) {
             Request request = entry.getValue();
             entries.add(new ForwardedCommands.Entry(
                     entry.getLongKey(),
-                    Math.max(0, request.deadlineMicros - nowMicros),
+                    Math.max(0, request.deadlineMicros - returnMicros),
                     request.schemaVersion,
                     request.encoded));
         }

@@ -141,10 +141,15 @@ public final class ForwardedCommandHandler {
         }
     }
 
-    /** A node that is catching up or cold would slow the whole group. */
+    /** Returns 0 while this engine refuses all commands. */
+    public int getAcceptingIncarnation() {
+        return onStopped == null && isServing.getAsBoolean() ? batcher.coordinator.self.getIncarnation() : 0;
+    }
+
+    /** A node that is catching up would slow the whole group. */
     private boolean isAccepting(long homeToken) {
         RangeState range = batcher.coordinator.state.findRangeOfToken(homeToken);
-        return onStopped == null && isServing.getAsBoolean() && (range == null || range.isCurrent());
+        return getAcceptingIncarnation() != 0 && (range == null || range.isCurrent());
     }
 
     private void startCommand(Session session, ForwardedCommands.Entry entry, long homeToken, boolean isExpired) {

@@ -24,8 +24,6 @@ public enum Event {
     REQUEST_EXPIRED,
     /** A request was refused at once, because of a standing queue for its replicas. */
     REQUEST_SHED,
-    /** A replica that sheds requests granted no credit to another coordinator. */
-    CREDIT_DENIED,
     REQUEST_UNAVAILABLE,
     REQUEST_OVERLOADED,
     REQUEST_TIMED_OUT,

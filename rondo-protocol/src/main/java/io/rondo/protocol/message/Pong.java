@@ -8,8 +8,11 @@ import io.rondo.protocol.bytes.ByteWriter;
  *
  * @param credit the requests that the receiver may have queued at the sender, or {@link #UNLIMITED_CREDIT}
  * @param queueMicros the recent queueing delay of the sender
+ * @param requestCount the requests that the sender has received since its start, up to the number that warms its code
+ * @param acceptingIncarnation that of the sender if it accepts {@link ForwardedCommands}, and otherwise 0
  */
-public record Pong(long sentMicros, int credit, long queueMicros) implements Message.Reply {
+public record Pong(long sentMicros, int credit, long queueMicros, int requestCount, int acceptingIncarnation)
+        implements Message.Reply {
     /** The credit of release 0.6.0, whose pongs have only {@code sentMicros}. Its complement marks the longer form. */
     public static final int UNLIMITED_CREDIT = Integer.MAX_VALUE;
 
@@ -18,14 +21,18 @@ public record Pong(long sentMicros, int credit, long queueMicros) implements Mes
         if (credit == UNLIMITED_CREDIT) {
             buffer.writeLong(sentMicros);
         } else {
-            buffer.writeLong(~sentMicros).writeVarint(credit).writeVarint(queueMicros);
+            buffer.writeLong(~sentMicros)
+                    .writeVarint(credit)
+                    .writeVarint(queueMicros)
+                    .writeVarint(requestCount)
+                    .writeVarint(acceptingIncarnation);
         }
     }
 
     static Pong readFrom(ByteReader buffer) {
         long field = buffer.readLong();
         return field >= 0
-                ? new Pong(field, UNLIMITED_CREDIT, 0)
-                : new Pong(~field, buffer.readVarint(), buffer.readVarlong());
+                ? new Pong(field, UNLIMITED_CREDIT, 0, 0, 0)
+                : new Pong(~field, buffer.readVarint(), buffer.readVarlong(), buffer.readVarint(), buffer.readVarint());
     }
 }

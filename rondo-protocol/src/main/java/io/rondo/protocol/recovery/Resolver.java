@@ -299,7 +299,8 @@ public final class Resolver {
                 && resolution.ballots.isBackoffOver()
                 && (resolution.isCoordinatorWaiting
                         || (nowMicros - resolution.startMicros
-                                        >= takeover.getRecoveryDelayMicros(resolution.id, resolution.getShards())
+                                        >= takeover.getRecoveryDelayMicros(
+                                                resolution.id, state.findTxn(resolution.id), resolution.getShards())
                                 && nowMicros - resolution.lastBallotMicros >= getBallotDelayMicros(resolution.id)
                                 && !isExecutingAtCoordinator(resolution)));
     }

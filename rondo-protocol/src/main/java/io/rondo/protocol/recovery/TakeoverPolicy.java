@@ -7,8 +7,11 @@ import io.rondo.protocol.runtime.FailureDetector;
 import io.rondo.protocol.runtime.Identity;
 import io.rondo.protocol.runtime.RoundTrips;
 import io.rondo.protocol.runtime.Scheduler;
+import io.rondo.protocol.state.TxnState;
+import io.rondo.protocol.txn.Definition;
 import io.rondo.protocol.txn.Timestamp;
 import io.rondo.protocol.txn.TxnId;
+import org.jspecify.annotations.Nullable;
 
 /** Decides when a replica stops waiting for the coordinator of a transaction, and does its work. */
 public final class TakeoverPolicy {
@@ -47,7 +50,7 @@ public final class TakeoverPolicy {
     }
 
     /** How long after the start of a wait this replica recovers {@code id}. The replicas take turns by rank. */
-    long getRecoveryDelayMicros(TxnId id, Shards shards) {
+    long getRecoveryDelayMicros(TxnId id, @Nullable TxnState txn, Shards shards) {
         long timeoutMicros = roundTrips.getTimeoutMicros(shards);
         // A lagging coordinator's transaction is often old before anything waits for it, so its age counts.
         long ageMicros = scheduler.getClusterMicros() - Timestamp.toClusterMicros(id.micros());
@@ -60,6 +63,20 @@ public final class TakeoverPolicy {
         long queueMicros = ageMicros < settings.requestTimeoutMicros()
                 ? failureDetector.getExplainedSilenceMicros(id.getNodeId())
                 : 0;
+        if (txn != null
+                && isSlowWithoutFault(txn)
+                && ageMicros < 2 * settings.limits().minStallMicros()
+                && !failureDetector.isCoordinatorUnreachable(id)) {
+            queueMicros = Math.max(queueMicros, settings.limits().minStallMicros());
+        }
         return queueMicros + timeoutMicros * (rank + (isOverdue ? 0 : TIMEOUTS_BEFORE_PREEMPTING));
+    }
+
+    /** A replica may defer its vote on a transaction over several tokens, and a large batch makes its coordinator lag. */
+    private static boolean isSlowWithoutFault(TxnState txn) {
+        Definition definition = txn.getDefinition();
+        return definition != null
+                && definition.tokens().length > 1
+                && (txn.getAccepted() == null || definition.commands().size() > 1);
     }
 }

@@ -24,6 +24,9 @@ final class Peer {
     /** Whether the last pong has doubled the window, so that another one would probably raise it too. */
     boolean mayGrow = true;
 
+    /** From the last pong, or -1 before the first. */
+    int receivedRequestCount = -1;
+
     int incarnation;
 
     @Nullable

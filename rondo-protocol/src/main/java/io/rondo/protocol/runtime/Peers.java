@@ -80,6 +80,7 @@ public final class Peers {
         peer.roundTrip.addSample(pong.sentMicros(), nowMicros);
         if (pong.sentMicros() >= peer.lastAnsweredPingMicros) {
             peer.queueMicros = pong.queueMicros();
+            peer.receivedRequestCount = pong.requestCount();
             setCredit(peer, Math.min(pong.credit(), settings.limits().maxCredit()));
         }
         // If the peer has been saturated since the first ping, its lowest round trip is no network distance.

@@ -15,6 +15,11 @@ public final class RoundTrips {
     /** The slow path takes two round trips to a majority. */
     private static final int MAX_AWAITED_ROUND_TRIPS = 2;
 
+    private static final int WARMTH_RATIO = 3;
+
+    /** The first compiler takes a method after this many calls, so smaller differences mean nothing. */
+    private static final int MIN_COMPILED_REQUEST_COUNT = 200;
+
     private final Identity self;
     private final Scheduler scheduler;
     private final Peers peers;
@@ -147,6 +152,34 @@ public final class RoundTrips {
     /** Whether a voter in {@code mask} is expected to respond within {@code limitMicros}. */
     public boolean isAnyWithin(Shards shards, int mask, long limitMicros) {
         return (getMaskWithin(shards, limitMicros, 0) & mask) != 0;
+    }
+
+    /**
+     * Removes the voters from {@code mask} that have received far fewer requests since their start than another, so that their code is
+     * not compiled yet. This engine has received {@code ownRequestCount}.
+     */
+    public int selectWarm(Shards shards, int mask, int ownRequestCount) {
+        int[] requestCounts = new int[shards.voters().size()];
+        int maxRequestCount = 0;
+        for (int index = 0; index < requestCounts.length; index++) {
+            int nodeId = shards.voters().get(index);
+            requestCounts[index] =
+                    nodeId == self.getNodeId() ? ownRequestCount : peers.getPeer(nodeId).receivedRequestCount;
+            maxRequestCount = Math.max(maxRequestCount, (mask & 1 << index) == 0 ? 0 : requestCounts[index]);
+        }
+        int warmMask = mask;
+        for (int index = 0; index < requestCounts.length; index++) {
+            if (requestCounts[index] >= 0
+                    && requestCounts[index] + MIN_COMPILED_REQUEST_COUNT < maxRequestCount / WARMTH_RATIO) {
+                warmMask &= ~(1 << index);
+            }
+        }
+        return warmMask;
+    }
+
+    /** The time that a request to {@code nodeId} and its response will probably take. */
+    public long getExpectedMicros(int nodeId) {
+        return getVoteMicros(nodeId, 0);
     }
 
     /** A vote that takes less than this is always awaited. */

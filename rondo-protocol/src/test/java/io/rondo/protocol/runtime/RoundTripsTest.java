@@ -85,7 +85,7 @@ class RoundTripsTest {
 
     private void receivePongs(int nodeId, long roundTripMicros, int count) {
         for (int index = 0; index < count; index++) {
-            peers.onPong(nodeId, new Pong(clock.nowMicros - roundTripMicros, Pong.UNLIMITED_CREDIT, 0));
+            peers.onPong(nodeId, new Pong(clock.nowMicros - roundTripMicros, Pong.UNLIMITED_CREDIT, 0, 0, 0));
         }
     }
 }

@@ -51,6 +51,30 @@ class ForwardingScenarioTest {
     }
 
     @Test
+    void restartedNodeIsNotPreferredUntilItIsWarm() {
+        runUncontendedWrites(1_500);
+        scenario.restart(PREFERRED_NODE_ID);
+        scenario.runFor(SECOND);
+        runUncontendedWrites(50);
+        submitWrites(7).forEach(scenario::awaitSuccess);
+        assertThat(listCoordinators()).containsExactly(7, 3);
+
+        scenario.runFor(2 * SECOND);
+        runUncontendedWrites(500);
+        submitWrites(7).forEach(scenario::awaitSuccess);
+        assertThat(listCoordinators()).containsExactly(7, 3, PREFERRED_NODE_ID);
+    }
+
+    @Test
+    void recentPongSavesTheFirstRoundTrip() {
+        runUncontendedWrites(1);
+        Interception messages = scenario.observe(ofType(ForwardedCommands.class));
+        submitWrites(7).forEach(scenario::awaitSuccess);
+
+        assertThat(messages.getPayloads()).hasSize(1);
+    }
+
+    @Test
     void commandsWithFewConflictsAreNotForwarded() {
         IntStream.range(0, 200)
                 .mapToObj(index -> scenario.append(7, TOKEN_A + index / 2, TOKEN_B + index))
@@ -180,6 +204,10 @@ class ForwardingScenarioTest {
         trades.forEach(large::awaitSuccess);
         assertThat(large.getEventCount(Event.RECOVERY_STARTED)).isZero();
         assertThat(large.getMessageCount()).isLessThan(20L * trades.size());
+    }
+
+    private void runUncontendedWrites(int count) {
+        IntStream.rangeClosed(1, count).forEach(index -> scenario.awaitSuccess(scenario.append(7, TOKEN_A + index)));
     }
 
     private List<Operation> submitWrites(int nodeId) {
