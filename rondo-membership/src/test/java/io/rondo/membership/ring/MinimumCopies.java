@@ -35,18 +35,6 @@ final class MinimumCopies {
 
     /** The minimum that follows the zone rules, and leaves each of {@code nodes} within {@code tolerance} of its quota. */
     static long compute(PlannedRing before, List<Node> nodes, double tolerance) {
-        Map<Integer, Integer> quotas = new ZoneRules(Owner.listOwners(nodes), before.replicationFactor())
-                .computeQuotas(PlannedRing.RANGE_COUNT, new Int2IntOpenHashMap());
-        return compute(before, nodes, quotas, tolerance);
-    }
-
-    /** The minimum that follows the zone rules, and gives each node as many ranges as it has in {@code after}. */
-    static long computeExact(PlannedRing before, PlannedRing after) {
-        return compute(before, after.nodes(), after.countRanges(), 0);
-    }
-
-    private static long compute(
-            PlannedRing before, List<Node> nodes, Map<Integer, ? extends Number> quotas, double tolerance) {
         MinimumCopies flow = new MinimumCopies();
         Map<String, List<Node>> zones = nodes.stream().collect(Collectors.groupingBy(Node::getZone));
         int replicaCount = Math.min(before.replicationFactor(), nodes.size());
@@ -71,11 +59,12 @@ final class MinimumCopies {
                         }
                     });
                 });
-        quotas.forEach((nodeId, count) -> {
-            int quota = count.intValue();
-            int slack = (int) (tolerance * quota);
-            flow.addEdge(nodeId, SINK, new Bounds(quota - slack, quota + slack), 0);
-        });
+        new ZoneRules(Owner.listOwners(nodes), before.replicationFactor())
+                .computeQuotas(PlannedRing.RANGE_COUNT, new Int2IntOpenHashMap())
+                .forEach((nodeId, quota) -> {
+                    int slack = (int) (tolerance * quota);
+                    flow.addEdge(nodeId, SINK, new Bounds(quota - slack, quota + slack), 0);
+                });
         flow.supplies.put(SINK, -replicaCount * PlannedRing.RANGE_COUNT);
         return flow.computeCost();
     }

@@ -60,7 +60,7 @@ class RingPlannerTest {
                     .as("copies from %s to %s", ring.countRanges(), next.countRanges())
                     .isLessThanOrEqualTo(
                             hasIndependentZones(next)
-                                    ? MinimumCopies.computeExact(ring, next)
+                                    ? countGains(ring, next)
                                     : maxCopyRatio * MinimumCopies.compute(ring, next.nodes(), 0.1));
             ring = next;
         }
