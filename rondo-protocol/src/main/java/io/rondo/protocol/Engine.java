@@ -5,8 +5,8 @@ import io.rondo.protocol.api.ClientLoad;
 import io.rondo.protocol.api.Command;
 import io.rondo.protocol.api.Database;
 import io.rondo.protocol.api.DeadlineDatabase;
-import io.rondo.protocol.api.ExpiryBound;
 import io.rondo.protocol.api.DiskEvidence;
+import io.rondo.protocol.api.ExpiryBound;
 import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.api.HealthAssessment;
 import io.rondo.protocol.api.ReadResult;
@@ -50,6 +50,9 @@ import org.jspecify.annotations.Nullable;
 public final class Engine implements Database {
     private final Components components;
     private long nextPollMicros = Long.MAX_VALUE;
+
+    /** Reused, because the messages of one sender arrive in batches. */
+    private Address lastSender = new Address(0, 0);
 
     public Engine(Host host, Settings settings, Topology topology) {
         components = new Components(host, settings, topology);
@@ -141,7 +144,10 @@ public final class Engine implements Database {
             components.maintenance.wake();
         }
         if (!components.memoryGuard.shouldIgnore(senderNodeId, message)) {
-            components.dispatcher.runStep(new Address(senderNodeId, senderLoopIndex), message);
+            if (lastSender.nodeId() != senderNodeId || lastSender.loopIndex() != senderLoopIndex) {
+                lastSender = new Address(senderNodeId, senderLoopIndex);
+            }
+            components.dispatcher.runStep(lastSender, message);
         }
     }
 

@@ -470,8 +470,9 @@ public final class ReplicaState {
 
     /** Applies the outcome of {@code entry}, whose predecessor is applied. */
     public void applyOutcome(TokenEntry entry, TokenOutcome part) {
+        Timestamp timestamp = part.getTimestamp();
         checkState(
-                part.getTimestamp().isAfter(entry.token.getFrontier()),
+                timestamp.isAfter(entry.token.getFrontier()),
                 "%s is applied out of order on token %s",
                 entry.txn,
                 part.token());
@@ -484,7 +485,7 @@ public final class ReplicaState {
         for (int index = 0; index < listeners.size(); index++) {
             listeners.get(index).accept(position);
         }
-        observer.onApplied(part.id(), part.getTimestamp(), part.effect());
+        observer.onApplied(part.id(), timestamp, part.effect());
     }
 
     // Ranges
