@@ -137,6 +137,17 @@ public record Scenario(
             createFixed("catch-up", 3, GENERAL, List.of(LONG_ABSENCE)),
             new Scenario("snapshot", 3, GENERAL, List.of(LONG_ABSENCE), false, SHORT_JOURNAL),
             createFixed("mixed", 3, WITH_EXPIRY, List.of(PROCESS, NETWORK, CLOCKS)),
+            new Scenario(
+                    "expiry",
+                    3,
+                    List.of(
+                            WorkloadType.LARGE_EXPIRY,
+                            WorkloadType.DELETION,
+                            WorkloadType.REGISTER,
+                            WorkloadType.TRADE),
+                    List.of(concat(PROCESS, LONG_ABSENCE), NETWORK, CLOCKS),
+                    false,
+                    SHORT_JOURNAL),
             createFixed("trade", 5, TRADES, List.of(PROCESS, NETWORK, CLOCKS)),
             createFixed("ledger", 5, List.of(WorkloadType.LEDGER), List.of(PROCESS, NETWORK, CLOCKS)),
             createFixed("drop", 4, DROPS, List.of(concat(PROCESS, NETWORK))),

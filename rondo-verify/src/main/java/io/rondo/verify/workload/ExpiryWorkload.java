@@ -3,6 +3,7 @@ package io.rondo.verify.workload;
 import com.datastax.oss.driver.api.core.cql.PreparedStatement;
 import io.rondo.verify.history.Model;
 import io.rondo.verify.history.Request;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,17 +18,20 @@ final class ExpiryWorkload implements Workload {
 
     private final Keyspace keyspace;
     private final long ttlSeconds;
+    private final ByteBuffer padding;
     private final PreparedStatement select;
     private final PreparedStatement insert;
     private final List<Long> partitions = new ArrayList<>();
 
-    ExpiryWorkload(Keyspace keyspace, Duration ttl) {
+    /** @param paddingBytes the size of a further column, with which the rows reach table files and compactions within a run */
+    ExpiryWorkload(Keyspace keyspace, Duration ttl, int paddingBytes) {
+        padding = ByteBuffer.allocate(paddingBytes);
         this.ttlSeconds = ttl.toSeconds();
         this.keyspace = keyspace;
-        keyspace.createTable(TABLE, Slot.COLUMNS);
+        keyspace.createTable(TABLE, "padding blob, " + Slot.COLUMNS);
         select = keyspace.prepareStatement("SELECT id, slot, version FROM $.leases WHERE id = ?");
         insert = keyspace.prepareStatement(
-                "INSERT INTO $.leases (id, slot, version) VALUES (?, 0, ?) USING TTL " + ttlSeconds);
+                "INSERT INTO $.leases (id, slot, version, padding) VALUES (?, 0, ?, ?) USING TTL " + ttlSeconds);
     }
 
     @Override
@@ -56,7 +60,7 @@ final class ExpiryWorkload implements Workload {
                 List.of(partition),
                 Map.of(Request.TTL_KEY, ttlSeconds),
                 Slot.mapToVersion(Slot.listSlots(partition, 0, 1), version),
-                insert.bind(partition, version),
+                insert.bind(partition, version, padding),
                 _ -> Answer.createWrite(true, Map.of()));
     }
 

@@ -12,6 +12,8 @@ public enum WorkloadType {
     EXPIRY,
     /** Rows that must outlive the run. */
     LONG_EXPIRY,
+    /** Rows that fill table files, and that compactions then remove. */
+    LARGE_EXPIRY,
     TRANSACTION,
     /** As {@link #TRANSACTION}, and accepts the results of release 0.6.0, which have no column {@code [applied]}. */
     TRANSACTION_IN_UPGRADE,
@@ -29,8 +31,9 @@ public enum WorkloadType {
             case REGISTER, RESEND -> new RegisterWorkload(keyspace, this == RESEND);
             case CLAIM -> new ClaimWorkload(keyspace);
             case DELETION -> new DeletionWorkload(keyspace);
-            case EXPIRY -> new ExpiryWorkload(keyspace, Duration.ofSeconds(1));
-            case LONG_EXPIRY -> new ExpiryWorkload(keyspace, Duration.ofDays(1));
+            case EXPIRY -> new ExpiryWorkload(keyspace, Duration.ofSeconds(1), 0);
+            case LARGE_EXPIRY -> new ExpiryWorkload(keyspace, Duration.ofSeconds(4), 50_000);
+            case LONG_EXPIRY -> new ExpiryWorkload(keyspace, Duration.ofDays(1), 0);
             case TRANSACTION, TRANSACTION_IN_UPGRADE -> new TransactionWorkload(keyspace, this == TRANSACTION);
             case TRADE -> new TradeWorkload(keyspace);
             case LEDGER -> new LedgerWorkload(keyspace);
