@@ -56,7 +56,7 @@ public final class Batcher {
         this.capacity = capacity;
         this.admission = admission;
         this.coordinator = coordinator;
-        this.contendedTokens = new ContendedTokens(scheduler, settings.limits().leaseMicros());
+        this.contendedTokens = new ContendedTokens(scheduler, settings.requestTimeoutMicros());
         this.forwarder = new CommandForwarder(this, credits);
         this.conflicts = new ConflictScheduler(this);
     }
