@@ -26,7 +26,7 @@ The host took 27 to 50% of the CPU time in the runs marked *.
 | `purchase`, 5,000 clients | 27,300; 24,600; 21,800* | 16,200; 14,100*; 10,500* |
 | `trade:900` | 28,500; 29,100; 14,500* | 26,800; 25,600; 11,600* |
 
-A batch of 67 purchases held the row for 4.1 ms instead of 2.5.
+A batch of 67 purchases held the row for 4.1 ms instead of 2.5. Batches have since grown with their queue, which should reduce that cost. It was not measured again.
 
 **Two drops.** Shared buyers put the purchases of two drops into one batch, which has one anchor. The outage of that row's range then blocked the other row in 4 of 6 simulated schedules.
 A batch now takes no command that needs another anchor.
@@ -36,10 +36,12 @@ Without barriers, the progress check also requires the anchor's replicas to deci
 
 **Simulator.** A campaign draws the ratio from 1, 2 and 8. In 300 seeds, coordinators proposed 502 outcomes, and recoveries adopted 20 and invalidated 152 transactions.
 
-**Real nodes.**
+**Real nodes.** The drop with the outage ran 20 times on 12 nodes that shared three busy CPUs, with 300 clients and builds from before and after the rule for two drops. It went on every time, and no key with a live
+majority was unreadable. In the second of the fault, 66 to 156 purchases of healthy buyers failed. Four runs had failures in the next second too, and none later. From the third second on, 1 of 200 seconds had
+under half of the earlier rate. That rate was only 200 to 1,000 a second, and rose as the JVMs warmed up, so the comparison is weak.
 
 The first version of `verify --scenario drop-majority` sold a new row every few seconds. It failed with seed 2: a row whose sale began in the second of the fault stayed blocked.
-That is the unprotected start above, so the scenario now sells one row throughout.
+That is the unprotected start above, so the scenario now sells one row throughout. It passed with seeds 1 to 3.
 
 ## What remains
 

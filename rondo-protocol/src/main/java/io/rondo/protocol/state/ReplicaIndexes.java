@@ -227,30 +227,31 @@ final class ReplicaIndexes {
             entry.txn.markReplicated(part.micros());
             witnessTimestamp(entry.txn, part.micros());
         }
-        markApplied(entry, part, position);
+        markApplied(entry, part.getTimestamp(), position);
     }
 
-    void markApplied(TokenEntry entry, TokenOutcome part, long position) {
+    void markApplied(TokenEntry entry, Timestamp timestamp, long position) {
         TxnState txn = entry.txn;
         TokenState token = entry.token;
         RangeState range = token.range;
-        checkState(txn.decidedMicros == part.micros(), "%s is applied at %s", txn, part.micros());
+        checkState(txn.decidedMicros == timestamp.micros(), "%s is applied at %s", txn, timestamp.micros());
         if (entry.isApplied) {
             AppliedTxn earlier = requireNonNull(range.findApplied(txn.id, token.token));
-            checkState(earlier.micros() == part.micros(), "%s is applied again at %s", earlier, part.micros());
-            range.applied.put(new AppliedTxn(txn.id, token.token, part.micros(), position, earlier.votePosition()));
+            checkState(
+                    earlier.micros() == timestamp.micros(), "%s is applied again at %s", earlier, timestamp.micros());
+            range.applied.put(
+                    new AppliedTxn(txn.id, token.token, timestamp.micros(), position, earlier.votePosition()));
         } else {
             long votePosition = entry.voteMicros == TokenEntry.NO_VOTE ? ReplicaState.NO_POSITION : txn.firstPosition;
-            range.applied.append(new AppliedTxn(txn.id, token.token, part.micros(), position, votePosition));
+            range.applied.append(new AppliedTxn(txn.id, token.token, timestamp.micros(), position, votePosition));
             appliedCount++;
         }
         entry.outcome = null;
         entry.isApplied = true;
         token.removePending(entry);
-        Timestamp timestamp = part.getTimestamp();
         token.raiseLastApplied(timestamp);
         tokens.raiseLastApplied(token.token, timestamp);
-        range.appliedBoundMicros = Math.max(range.appliedBoundMicros, part.micros() + 1);
+        range.appliedBoundMicros = Math.max(range.appliedBoundMicros, timestamp.micros() + 1);
         range.oldestPosition = Math.min(range.oldestPosition, position);
         if (txn.getStatus() == TxnStatus.REPLICATED) {
             removeEntry(entry);

@@ -190,6 +190,7 @@ public final class ReplicaState {
         long completeMicros = range.getCompleteMicros(token);
         return frontier.micros() < completeMicros
                 || (frontier.isBound() && frontier.micros() == completeMicros)
+                || indexes.tokens.isLastApplied(token, frontier)
                 || !frontier.isAfter(getFrontier(range, token));
     }
 
@@ -477,7 +478,7 @@ public final class ReplicaState {
                 entry.txn,
                 part.token());
         long position = records.appendApplied(part, entry);
-        indexes.markApplied(entry, part, position);
+        indexes.markApplied(entry, timestamp, position);
         if (entry.token.firstPending != null) {
             entry.token.lastAdvanceMicros = scheduler.getNowMicros();
         }

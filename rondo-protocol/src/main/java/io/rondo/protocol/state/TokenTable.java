@@ -37,6 +37,15 @@ final class TokenTable {
         return readTimestamp(findOffset(token));
     }
 
+    /** The same as a comparison with {@link #getLastApplied}, without an allocation. */
+    boolean isLastApplied(long token, Timestamp timestamp) {
+        int offset = findOffset(token);
+        return fields[offset + ORIGIN] != 0
+                && fields[offset + MICROS] == timestamp.micros()
+                && fields[offset + ORIGIN] == timestamp.origin()
+                && fields[offset + SEQUENCE] == timestamp.sequence();
+    }
+
     long getLastAppliedMicros(long token) {
         return fields[findOffset(token) + MICROS];
     }
