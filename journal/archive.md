@@ -17,7 +17,7 @@ The options were compared on paper. Only the chosen ones were built.
 | Schema, roles and clock gaps | The metadata range is archived like any other | Polling the registers, which misses versions and has no commit timestamps. |
 | Merging | Each node merges its own consecutive segments, 32 at a time | One object for each range and hour, which needs coordination and reads every node's segments. |
 | Who requests base copies and deletes | The live node with the lowest ID, from a listing | Every node, which multiplies the listings by the number of nodes. |
-| How a restore writes | Nodes read the store and commit blind writes | Ingesting sorted files on each replica: see what remains. |
+| How a restore writes | At first, nodes read the store and committed blind writes | Ingesting sorted files on each replica, which [has since replaced that](restore-imports.md). |
 
 ## A replica that becomes complete through a snapshot
 
@@ -50,9 +50,8 @@ A restore of 241 MB took 20 s with its verification. Both rates are far below th
 ## What remains
 
 1. **The change feed** has [its own entry](change-feed.md).
-2. **Restores at the speed of the disk.** Rows go through consensus, 64 in a transaction. Instead, each replica should merge its own ranges into a `RowFile` and ingest it, with the scrub and range moves held off, and clients admitted once the replicas' checksums agree. `RowMerger` must then emit
-   rows in key order, and sort a long log on disk: today it reads a range again for each part of its log that fits the memory.
-3. **A `verify` scenario** with pauses, partitions, wiped disks and wrong clocks on real nodes. The simulator has those faults, but not the server's tasks, the formats or `recover-range`.
+2. **Restores by ingestion** have [theirs](restore-imports.md).
+3. **Wrong clocks on most nodes** are in no `verify` scenario with an archive, and neither is `recover-range`.
 4. **Points that respect real time across partitions.** Run the vote hold of a backup hourly and on demand, and store its point in a segment's index. Until then, a point within the clock error of an `ALTER TABLE` can also have a cell of a column that its schema lacks.
-5. **Scale.** The survey lists the whole archive every 10 s, and its node keeps one interval for each range and segment in memory. List each stream incrementally. Nothing was run with more than four nodes.
-6. **Damage in a live archive.** Only a restore or `--verify-only` reads the blocks of a base copy. The survey should read them slowly, and request a new copy of a damaged one.
+5. **Scale.** The survey lists the whole archive every 10 s, and its node keeps one interval for each range and segment in memory. The feed lists each stream incrementally, and the survey could too. Nothing was run with more than four nodes.
+6. **Damage in a live archive.** One node scrubs it at 6 MB/s, which cannot cover terabytes. Each node should scrub its own objects.

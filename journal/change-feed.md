@@ -16,18 +16,33 @@ Only the chosen options were built.
 
 ## Measurements
 
-Single runs on a busy machine: three nodes with `--profile small --set history_bytes=1GiB`, a local directory, and `bench --workload trade --players 20000 --distribution uniform --clients 256` for 30 s.
+`bin/benchmark-feed` runs trades among 20,000 players on three nodes with 4,096 ranges and a local directory.
 
-| Figure | Result | Goal |
-|---|---|---|
-| `rondo changes` into `wc -l`: 592,474 events, three CPUs, 256 MiB of heap, with about 2 s of start-up | 6.4, 6.8 and 7.6 s, or 87,000 a second | 200,000 |
-| Delay with `--follow`, of every 100th event | p50 5.7 s, p99 6.7 s | 5 s |
+| Version | Machine | `rondo changes` into a pipe, with its start-up | Delay, p50 and p99 |
+|---|---|---|---|
+| First: one thread | three busy CPUs, 0.6 million events | 87,000 a second | 5.7 and 6.7 s |
+| The same | three busy CPUs, one node, 4.6 million events | 117,000 (into `wc`, which counts words too) | |
+| Parallel reading, sorting and formatting; less jitter of barriers | three busy CPUs, 1.3 million events | 143,000 to 157,000 | 4.1 and 5.5 s |
+| Also sealing twice a second | idle, 2.3 million events; 20 CPUs, and 4 | 289,000 to 320,000; 313,000 | 3.6 and 5.5 s |
+
+The rows differ in more than one change, so they give no gain of each alone. The first figure was mostly start-up and compilation, which take about 9 s of CPU time.
+More than four CPUs gain nothing, probably because one thread builds the events and writes the text.
+The delay is set by the latest barrier of all ranges, so an archive narrows their jitter: a quiet range's barrier comes after 2.25 to 2.55 s instead of up to 3.75 s. The p99 includes the start of the consumer and of the load.
+
+`bin/benchmark --players 100000 --rtt-ms 1 --train no --jit-seconds 20 load archive` measures the cost at half of peak, on an idle machine with three nodes of four cores and syncs of 0.4 ms:
+
+| Operations a second | Without | Log | Log and feed | Without again |
+|---|---|---|---|---|
+| 115,000: CPU time of an operation; CAS p99 | 79.8 µs; 18.9 ms | 84.0; 21.1 | 84.8; 19.0 | 81.5; 10.1 |
+| 142,000 | 70.1 µs; 13.4 ms | 70.7; 14.3 | 71.5; 21.8 | 69.1; 10.6 |
+
+The CPU time meets its goals of 5% each. **The p99 misses its goal of 1 ms**, by up to 11 ms. The first column may still contain compactions of the closed loop before it.
+
+A [script](scripts/feed-under-truncations.py) replays the feed of a table with an index under concurrent `TRUNCATE` and `ALTER`, and compares it with the table. Two runs, one with clocks 300 ms off, had no difference, and 216 and 172 obsolete events.
 
 ## What remains
 
-1. One thread reads, decodes and formats. Formatting can run in parallel.
-2. The delay follows the barriers of quiet ranges, which come every three seconds, and sealing, which comes every second.
-3. The cost to the main job is not measured. A record holds the whole previous row, and the engine's memory and transfer estimates do not count it.
-4. No test covers `expires`, `obsolete`, `--from`, the feed on S3 or rebased ranges. The simulator checks the records, but does not run the consumer.
-5. [U113](bugs/U113-archive-gap-with-a-short-history.md).
-6. `ChangeFeedIT.checkGapIsReported` fails: after segments are deleted, the command exits with an error, but does not name them. Probably the gap in the metadata range hides the table, and "no table with cdc = true" goes to `System.err` before the gap is checked.
+1. The p99. The seal and upload threads work in bursts on the loops' cores, and only charge the background budget. Pacing them is untried, and must not make them fall behind, which causes a gap.
+2. A record holds the whole previous row, and the engine's memory and transfer estimates do not count it.
+3. No automated test covers `obsolete` or rebased ranges. The simulator checks the records, but does not run the consumer.
+4. A consumer far behind reads a block of every range of a merged segment for each batch. That was not timed on S3. It also keeps the intervals of all retained segments in memory.

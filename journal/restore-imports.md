@@ -1,19 +1,35 @@
 # Restores by ingestion
 
-**This design is reverted**, because a restore [lacked rows](bugs/W134-ingested-restore-lacks-rows.md). Its code is in `a4469b24`, `b3b13567` and `76c90071`. No run below read the restored rows back.
-
 A cluster restore ingests sorted files on each replica; `RowImporter` has the argument. After any failure or ring change it commits the rows instead. A table restore always does, because the live archive's log needs them.
+The design was reverted once, because it [lost rows](bugs/W134-ingested-restore-lacks-rows.md) and nobody had read the restored rows back.
 
-Single runs: 1.2 GB, 4,096 ranges, a directory, and three cold nodes that share three CPUs with the command. **The goal of 200 MB/s is missed.**
+## Measurements
+
+Single runs with a directory, on three CPUs of a busy machine that the cold nodes shared with the command. `bin/benchmark-restore` runs these steps.
+
+Three nodes, 1.2 GB and 4,096 ranges:
 
 | | Seconds | CPU seconds of a node |
 |---|---|---|
 | Archive: transactions; files | 231; 72 | 222; 58 |
 | Backup: transactions; files | 116; 96 | 101; 74 |
 | Archive into one node with 64 ranges and a heap of 256 MiB | 18 | 28 |
-| Base copies, unchanged; `admin backup`, unchanged | 15; 64 | 17; 46 |
+
+One node with three loops, 960 MB of rows, and no limit on the streaming rate:
+
+| Size of a range | Base copies | Restore: writing the rows | Restore: the whole command |
+|---|---|---|---|
+| 60 MB | 4.9 s, or 199 MB/s | 3.9 s, or 245 MB/s | 7.2 s |
+| 0.23 MB | 10.8 s, or 89 MB/s | 11.7 s, or 82 MB/s | 18.8 s |
+
+So the earlier rates of 16 to 25 MB/s came from three nodes on three CPUs, and from a fixed cost of 1.5 to 2 ms for each range: an object or a table file, and its syncs. At 2 TB a node, a range has gigabytes.
+After these runs, base copies got 12 threads instead of 4, and the drain 8 requests for each node instead of 4 in all.
+
+On an idle machine, three nodes with eight cores each, 1.9 GB in 64 ranges and default settings, in one run: base copies took 2.0 to 2.7 s on each node (220 to 290 MB/s), and the
+whole restore command 7.3 s (260 MB/s on each node). More nodes were not run.
 
 ## What remains
 
-1. Pause the sweep during a restore. Its deletions invalidate imports.
-2. Profile with warm nodes and large ranges. Pack small ranges into one base object and one table file. Sort a long log on disk. Time S3 and table restores.
+1. Pack small ranges into one base object and one table file.
+2. Sort a long log on disk. Today a range's log is read again for each part of it that fits the memory.
+3. Time S3 and table restores.

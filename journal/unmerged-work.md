@@ -1,4 +1,4 @@
 # Unmerged work
 
 The designs in [patches/](patches) lost their comparison or were not finished, and are not part of the product. The journal entry that links a patch has its figures.
-[Preferred coordinators](preferred-coordinators.md) and [restores by ingestion](restore-imports.md) describe three larger ones.
+[Preferred coordinators](preferred-coordinators.md) describes the larger ones.
