@@ -293,11 +293,7 @@ public final class Reader {
                 dependencies.add(new TokenDependencies(token, requireNonNull(state.findReadDependencies(token))));
             }
         }
-        return new ProbeReply(
-                probe.readId(),
-                dependencies,
-                range.getWatermark(),
-                range.getComplete().micros());
+        return new ProbeReply(probe.readId(), dependencies, range.getWatermark(), range.getCompleteMicros());
     }
 
     @Nullable

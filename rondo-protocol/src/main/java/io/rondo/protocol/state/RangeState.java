@@ -214,6 +214,11 @@ public final class RangeState {
         return hasExceptions ? complete : Bound.of(completeMicros);
     }
 
+    /** The completeness of the tokens that are no exception. */
+    public long getCompleteMicros() {
+        return completeMicros;
+    }
+
     public long getCompleteMicros(long token) {
         return hasExceptions ? complete.getMicros(token) : completeMicros;
     }
