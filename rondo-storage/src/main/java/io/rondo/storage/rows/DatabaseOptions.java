@@ -101,8 +101,8 @@ final class DatabaseOptions implements AutoCloseable {
         flushOptions = new Options(options)
                 .setTableFormatConfig(
                         createTableConfig(flushFilter).setIndexShortening(IndexShorteningMode.kNoShortening));
-        options.setBottommostCompressionType(CompressionType.LZ4_COMPRESSION)
-                .setTableFormatConfig(createTableConfig(filter));
+        // Compactions bring the rows of a token together, which then compress. Those of a flush hardly do.
+        options.setCompressionType(CompressionType.LZ4_COMPRESSION).setTableFormatConfig(createTableConfig(filter));
         blockCache = new LRUCache(flushBytes / FLUSH_BYTES_PER_CACHE_BYTE, 0, false, INDEX_CACHE_RATIO);
         databaseOptions = new Options(options)
                 .setTableFormatConfig(createTableConfig(filter)
