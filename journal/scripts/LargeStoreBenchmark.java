@@ -41,7 +41,7 @@ public final class LargeStoreBenchmark implements StorageHost {
 
     public static void main(String[] arguments) throws Exception {
         new LargeStoreBenchmark().run(arguments);
-        Runtime.getRuntime().halt(0);
+        io.rondo.storage.linux.SystemCall.EXIT_GROUP.call(0, 0);
     }
 
     private void run(String[] arguments) throws Exception {
@@ -144,6 +144,6 @@ public final class LargeStoreBenchmark implements StorageHost {
     @Override
     public void onFatalError(Throwable cause) {
         cause.printStackTrace();
-        Runtime.getRuntime().halt(1);
+        io.rondo.storage.linux.SystemCall.EXIT_GROUP.call(1, 0);
     }
 }

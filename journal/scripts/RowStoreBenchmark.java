@@ -90,7 +90,7 @@ public final class RowStoreBenchmark implements StorageHost {
             }
         });
         System.out.println();
-        Runtime.getRuntime().halt(0);
+        io.rondo.storage.linux.SystemCall.EXIT_GROUP.call(0, 0);
     }
 
     /** "online": 90% of the operations go to a tenth of the players, of whom one is replaced every 200 operations. */
@@ -185,6 +185,6 @@ public final class RowStoreBenchmark implements StorageHost {
     @Override
     public void onFatalError(Throwable cause) {
         cause.printStackTrace();
-        Runtime.getRuntime().halt(1);
+        io.rondo.storage.linux.SystemCall.EXIT_GROUP.call(1, 0);
     }
 }

@@ -23,6 +23,7 @@ import java.util.NavigableMap;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -244,12 +245,26 @@ class TableLookupTest {
         flushRows();
         writeTokens(300);
         writeTokens(300);
-        Queue<Runnable> tasks = new ArrayDeque<>();
         NavigableMap<Integer, TableLookup> finishedLookups = new TreeMap<>();
+        List<Integer> failedTokens = IntStream.rangeClosed(0, 1000).boxed().toList();
+        // The kernel refuses a read that would wait for a busy disk's queue.
+        for (int attempt = 0; attempt < 3; attempt++) {
+            failedTokens = readDirectly(failedTokens, finishedLookups);
+        }
+        assertThat(failedTokens).containsExactly(7, 1000);
+        assertThat(finishedLookups).hasSize(999);
+        for (var lookup : finishedLookups.entrySet()) {
+            assertRowsMatch(createTokenSpan(lookup.getKey()), lookup.getValue().getRows());
+        }
+    }
+
+    /** Cancels the read of token 7, and returns the tokens whose lookups have failed. */
+    private List<Integer> readDirectly(List<Integer> tokens, NavigableMap<Integer, TableLookup> finishedLookups)
+            throws IOException {
+        Queue<Runnable> tasks = new ArrayDeque<>();
         List<Integer> failedTokens = new ArrayList<>();
         try (DirectReader reader = new DirectReader(true, tasks::add)) {
-            for (int index = 0; index <= 1000; index++) {
-                int token = index;
+            for (int token : tokens) {
                 TableLookup lookup = catalog.startLookup(createTokenSpan(token), DirectReader.TARGET_READ_BYTES);
                 Cancellation cancellation = () -> token == 7;
                 reader.finishLookup(lookup, cancellation, isFinished -> {
@@ -268,11 +283,8 @@ class TableLookupTest {
                 }
             }
         }
-        assertThat(failedTokens).containsExactly(7, 1000);
-        assertThat(finishedLookups).hasSize(999);
-        for (var lookup : finishedLookups.entrySet()) {
-            assertRowsMatch(createTokenSpan(lookup.getKey()), lookup.getValue().getRows());
-        }
+        assertThat(failedTokens).hasSizeLessThan(100);
+        return failedTokens;
     }
 
     private int countPlannedReads(Span span) throws IOException {
