@@ -60,6 +60,7 @@ versions are measured against it.
 - [Scans that cost their own table](table-scans.md)
 - [Reclaiming expired rows](reclamation.md)
 - [Expiry in compactions](local-expiry.md)
+- [Caching large tokens](large-token-cache.md)
 - [The simulator](simulator.md)
 - [Driver models in the simulator](driver-models.md)
 - [A joiner's load](slow-start.md)

@@ -37,3 +37,24 @@ A deletion that a query has started can race with a `DROP`, and then writes diff
 - The table index skipped writes that replace a cached row. The cache can now hold a row that the files have lost, so a scan would have missed its rewrite.
 - A transaction cannot have a limit on the garbage that it skips, because replicas would disagree on it. Instead a replica that skips 2,048 rows in a run submits their deletion.
 - New writes reach an old file late or never. A thread samples 16 blocks of five files a second, and rewrites a file of which a quarter is garbage. The same samples give the backlog.
+- The bound's read first covered the whole range every minute, which took 5% of a busy node's CPU time. It now does so only after a start or a schema change.
+- Indexing every write for the sake of that scan took 1 to 2.5% of the main job's CPU time. Only tables from which a compaction has removed a row now pay it.
+- `verify` first passed without a single compaction. Its scenario `expiry` has rows of 50 KB, and 4 to 10 compactions on each node in 40 s.
+
+## Results
+
+`scripts/ScanAndExpiry.java HOST retention 20000 SECONDS` writes 20,000 unique keys a second, with 200 bytes, a TTL of 60 s, and a request ID that is dated so that its retention ends after 60 s. About 370 MB are live.
+
+Three nodes of one loop and 256 MiB of storage memory shared three overloaded CPUs with the generator. This run preceded the cheaper reads of bounds and of new IDs.
+
+| Minutes | 2 to 5 | 5 to 8 | 8 to 11 |
+|---|---|---|---|
+| A node's rows (MB) | 638 to 872 | 667 to 932 | 752 to 901 |
+| Indexes and filters (MB) | 18 to 23 | 19 to 23 | 21 to 24 |
+| Resident memory (MB) | 1,109 to 1,138 | 1,142 to 1,157 | 1,166 to 1,219 |
+| File reads for a write | 0.014 to 0.035 | 0.014 to 0.032 | 0.013 to 0.029 |
+
+No request failed. The p99 of 30 s was between 50 ms and 1.6 s, and the worst intervals mostly had a pass, so that run says nothing about latency. Resident memory still rose; a profiler was attached in the last two minutes.
+The callback of the filter was a quarter of a compaction's CPU time.
+
+`head 1000000` took 4.9 s for the first query on those CPUs, and 8.5 ms afterwards. A transaction with `LIMIT 1` blocks its token while it skips such a run for the first time.

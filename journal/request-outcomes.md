@@ -69,3 +69,7 @@ The row cache keeps only the highest outcome key of a token, so a newer ID is kn
 one run of 10 s each under a profiler: 171,000 ops/s at 32.5 µs without IDs, and 135,000 at 41 µs with them. Of the 8.5 µs, the write buffer takes 1.5, flushes 1.0, and the read
 of the outcome 1.6. That includes 0.9 for Bloom filters, which answer when the cache cannot, as for an ID that arrives after a newer one. The rest is spread out. Each outcome is a new row that no later write replaces, so a further
 gain needs several outcomes in one row, which was not tried.
+
+With data 16 times the storage memory, most tokens are not cached, and the Bloom filters for outcomes took 2.3% of the CPU time in one profile. A filter that is not in memory would cost a file read. Each loop therefore stores the highest time of
+its flushed outcomes with the table index, and a newer ID is absent without either. One client with a fast clock sends all IDs back to the filters until its lead has passed.
+In that profile the larger costs were not those of IDs: submitting reads took 12%, and compactions 11%.
