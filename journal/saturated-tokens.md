@@ -43,6 +43,12 @@ A head's zero padding is no longer sent or journaled, a waiver takes 2 or 3 byte
 
 ## What remains
 
+**The goals were missed.** On a quiet machine, with nodes of four cores and the stock driver, commit `7a6d9eb0` reached 0.73 of 0.5.0's peak (40 against 29 µs), 0.57 of its drop by claim, and 0.49 of its drop by read and CAS.
+Those are medians of three alternating runs, and the commit holds many other changes. Before the two rules, a run with 9 to 44% of stolen CPU time gave 0.71, and an earlier quiet one 0.60. So their gain on such nodes is not established.
+
+Switching the history off raised the small cluster's drops by only 26 and 32%, so **it does not explain their whole gap**. A drop is bound by the hot token's event loop, where the history nearly doubles
+the time of an execution. A profile of one node with three loops showed no contended lock. The next step is to profile that loop alone, on four cores, against 0.5.0.
+
 Without the history, a single node of three cores costs what 0.5.0 does, within 3% by its profile. The history's 18 to 22% of the CPU time divide as follows, by the difference of two profiles:
 
 | Part | Share of all CPU time |
