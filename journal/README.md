@@ -24,7 +24,9 @@ versions are measured against it.
 - [Purchases under faults](purchase-check.md)
 - [The garbage collector](collector.md)
 - [One admission controller](admission.md)
-- [Preferred coordinators, and timeouts under saturation](preferred-coordinators.md)
+- [One queue in the cluster for contended tokens](preferred-coordinators.md)
+- [Credits from replicas](credits.md)
+- [Connections to nodes that share no range](peer-connections.md)
 - [One request pipeline with one deadline](request-pipeline.md)
 - [Admission of conflicting transactions](contention.md)
 - [Removing a damaged block from RocksDB](damaged-table-files.md)

@@ -1,71 +1,68 @@
-# Preferred coordinators, and timeouts under saturation
-
-**Neither prototype is in the product.** Replica credits, byte budgets and the warm-up of joiners were not started.
+# One queue in the cluster for contended tokens
 
 ## Problem
 
-Each coordinator batches its own contended commands, so a chain has a transaction of every node (K9, K10, K16). Under saturation, recoveries and hedged reads add load (K21, K24).
+Each coordinator batched its own contended commands, so a chain had a transaction of every node, and contention cost more as the cluster grew (K9, K10, K16).
+`ConflictScheduler` switched between modes at 170 tokens, 470 tokens and 32 commands.
 
-## One queue for a contended token
+## Design
 
-[The patch](patches/preferred-coordinator.patch) applies to `b3b13567`. It removes the modes of `ConflictScheduler`, `BatchQueues`, `ConnectedTokens` and `ContentionGroups`.
-
-- A token is contended for 500 ms once an engine has four multi-token commands on it, or a transaction has waited for four times its commit.
-- Contended tokens of one command form a group. Its commands go to one prompt voter of the group's lowest token, whose results return its own hints.
-- A forwarded command is bound to one incarnation of the receiver, which recognizes repetitions by sequence. If that node fails, the sender coordinates the commands with a request ID itself. Others time out.
+- `ContentionDetector` examines the last 512 unanswered commands of an engine. Older ones are ignored, or any long backlog would connect all tokens and move a large cluster's trades to one loop.
+- Contended tokens of one command form a group. Its commands go to one voter of its lowest token, whose results return its own hints. A command moves on only to a lower token, so it cannot circulate.
+- A forwarded command is bound to one incarnation of the receiver, which recognizes repetitions by sequence. The sender binds it only to a node that has just responded.
 - Single-token commands are never forwarded, because replicas execute their chain without messages.
 
-Not built: granting turns to coordinators. That needs no deduplication, but the chain keeps one link for each node.
+Not built: granting turns to coordinators. That needs no deduplication, but the chain keeps one link for each node. Nor one queue for all groups, which would be a leader.
 
-Trades a second from [`trade-contention`](scripts/trade-contention), with errors in brackets. Three nodes of one loop, 1 ms apart, shared 4 CPUs with the generator.
-Each cell is one run of 4 s, and the columns ran an hour apart on a shared machine. The first row has little contention, so it shows the noise.
+The losing design, with its `BatchQueues` and `ContentionGroups`, is in the history at `163f212f`. The first prototype is there too, as a patch.
+One of that prototype's failed tests looked like a lost write. A trace showed that the write was applied, and that a concurrent one was ordered after it.
 
-| Players, clients | `428e92d9` | Patch |
+## Comparison
+
+Real nodes, 1 ms apart, shared 4 CPUs with the generator. The machine's speed varied twofold, and each cell is one run of a few seconds. Errors are in brackets.
+
+| Twelve nodes with the C1 compiler alone | Before | After |
 |---|---|---|
-| 10,000, 200 | 7,497 | 9,812 |
-| 900, 300 | 5,122 | 7,701 |
-| 900, 6,000 | 6,050 (879) | 11,009 (837) |
-| 20, 300 | 13,119 | 25,589 |
-| 200, 3,000 | 11,905 | 13,687 |
-| 20,000 Zipf, 3,000 | 12,677 | **7,378 (92)** |
+| Trades a second, 200 players, 600 clients | 966 (44) | 3,728 |
+| Purchases a second, 2,000 clients | 2,917 (1,162) | 6,047 |
+| Successes of three bursts of 2,000 among 200 players | 1,008; 962; 983 | 1,515; 1,161; 2,000 |
+| Their recoveries | 0; 20; 12 | 30; 0; 0 |
 
-Successes, and recoveries in brackets, of consecutive bursts among 200 players. Twelve cold nodes shared the same 4 CPUs; one run each.
+With both compilers, those twelve nodes never became warm, and both designs collapsed to about 200 trades a second. Four bursts on such a cluster gave 183, 231, 551 and 1,149 successes before. They gave **101, 133, 163 and 363** afterwards, with hints of 500 ms and on a busier machine.
 
-| Burst | `428e92d9` | Patch | Variants A and B below |
+| Three nodes, [`trade-contention`](scripts/trade-contention): players, clients | Before | The last 128 commands | The last 512 (chosen) |
 |---|---|---|---|
-| 400 | 124 (49) | 337 (9) | 233 (18) |
-| 2,000 | 206 (104) | 164 (95) | 251 (49) |
-| 2,000 | 344 (136) | 462 (98) | 273 (67) |
+| 900, 300 | 8,585 | 13,758 | |
+| 900, 6,000 | 8,661; 10,090 | 13,286 (2,191); 6,546 (4,378); 10,060 (1,031) | 16,513; 20,200 |
+| 2,000, 6,000 | | 11,537 | **11,406 (559)** |
+| 20, 300 | 20,404 | 19,479 | |
+| 200, 3,000 | 17,051 | 21,486 | |
+| 20,000 Zipf, 3,000 | 13,113; 15,231 | 14,435 | |
+| 100,000, 6,000 | 3,622 (2,878); 4,836 (1,821) | 4,601 (4,304) | |
 
-With the patch, 14 of 513 scenario tests fail, and no expected failure passes. Many appear to assume the old modes or a certain coordinator, but none was diagnosed. Two may be real defects:
-`LossScenarioTest.requestOfHealthyRangeIsNotDroppedWithOthersOnItsToken` reads another last writer, which is either a new order or a lost write, and
-`MixedBatchScenarioTest.healthyCommandIsRetriedIfTheOtherRangeFailsBeforeTheVote` times out. No campaign or `verify` ran.
+Errors remain where only part of the tokens count as contended. We infer that single commands then wait behind batches, and that the clients collect in their backlog. The last row was not diagnosed.
 
-## Timeouts that allow for the queue delay
+Simulated, on six nodes at 200 commands a second, the failures of 800 after the first 2 s:
 
-[The variants and their runner](patches/queue-delay-variants.patch) apply to `b2c05d51`. The table has the failed requests of each bug's scenario test over three seeds, counted in the assertion's message.
-K24 includes both clock offsets. Each row includes those above it.
+| Round trip | Drop, before | After | Trades among 20 players, before | After |
+|---|---|---|---|---|
+| 150 ms | 0 | 0 | 509 | 0 |
+| 300 ms | 519 | 3 | 800 | 192 |
 
-| Variant | K9 | K10 | K20 | K21 | K24 |
-|---|---|---|---|---|---|
-| None | 27–28 | 47–50 | 161–163 | 51–64 | 47–77 |
-| A: a recovery also waits for four times `QueueDelay` | 20–23 | 45–49 | 165–171 | 47–63 | 47–77 |
-| B: so does a hedged read | 20–23 | 45–49 | 165–171 | 11–25 | 17–48 |
-| C: a request to an idle peer with a recent sample sends no ping | 20–22 | 49–50 | 165–174 | 6–8 | 18–38 |
+## Steps that mattered
 
-So hedged reads cause about half of K24's simulated failures, and most of K21's. That is not shown for real nodes. The cost to failover latency was not measured.
+| Step | Gain by itself, simulated |
+|---|---|
+| A busy coordinator stays preferred unless it is 50 ms slower; its reported queue delays recoveries; an invalidated batch is confirmed on few tokens, not all (together) | Zipf: 4,800 commands a second with 3,278 failures → 11,700 with none |
+| Hints last 1.5 s, not 500 ms. On slow nodes they had expired before the results renewed them. | 678 → 1,153 a second |
+| A responding coordinator gets 100 ms more before a recovery. A deferred vote had outlasted that delay. | No recovery in `burstOnManyNodesSucceedsWithoutARecovery`, which had one |
+| Not kept: a batch that has waited marks all its tokens | At most 10% |
 
-With A, B and C together, five of 513 scenario tests fail: `forwardedReadAcceptsALateAnswer`, `largeBacklogDrainsInFewRoundTripsOfSlowPeers`, `duplicatedLatePongsDoNotMultiplyPings`,
-`thirdReplicaRelaysOutcomesAcrossABrokenLink` and `tradesWithinNewGroupsOfTokensAllSucceed`. That suite did not run without C.
+Not measured alone: batches that grow with the queue's wait, counting a repeated token once, passing over cold voters, and taking the incarnation from pongs.
 
-## What remains
+## Cost
 
-1. Land A and B without their switches: add regression tests, run all scenarios and a campaign, and measure the p99 after a kill. Recoveries still occur with A.
-2. Rebase the forwarder on the fix of K11, and diagnose its 14 failures, the two above first. Prefer batches whose commands all name one token.
-3. Find the loss with Zipf. A guess: one queue has two batches of 67 commands in flight, where each node had two. Try a budget of three round trips.
-4. Give the forwarder tests of duplication, loss and restart, and run it in `verify`. A draining node must refuse forwarded commands and finish the accepted ones.
-   `WriteCommand.reportCostTo` gets no cost for a forwarded command. Sessions of removed nodes are never freed. Check the delayed start against the bounds of the write history.
-5. Credits. A burst starts before any hint exists, so forwarding alone cannot bound it. An untested plan: a replica divides its measured service rate times a target delay among its active coordinators,
-   and sends that with each pong. It would replace `Backoff`, the halving in `RequestWindow`, and `CommandWindow`.
-6. Small credits for cold nodes, the rest of K24, and byte budgets in place of `LargeRows`, `LargeRowTokens` and `CostPredictor`.
-7. Measure three times the peak on 3 and 24 nodes, `verify --scenario ring,resize,rejoin,all-down --seed 2` on 3 cores, and the join of 30 nodes to 300.
+- Commands without a request ID time out if their preferred coordinator fails ([U129](bugs/U129-preferred-coordinator-fails.md)).
+- A group has the capacity of one event loop. It stays a group while it has a backlog, although single commands on a few thousand tokens might be faster on many cores. That was not measured.
+- The sender learns of large rows from the results, but `CostPredictor` learns nothing of a forwarded command.
+- `verify --scenario resize` on 3 saturated cores left 24, 19, 47 and 3 requests unserved in versions before the last steps, against 2, 0 and 46 before forwarding. All passed. A further run with seed 3 failed with 339.

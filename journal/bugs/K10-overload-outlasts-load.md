@@ -21,3 +21,7 @@ Extending the timeouts of every peer gave 236. It was not kept, because it delay
 A fix would have to limit the work in flight across all coordinators, before any of them has measured the overload.
 
 Repeated forwarded reads could sustain an overload too. [K21](K21-errors-under-heavy-load.md) has that fix.
+
+## In 0.7.0
+
+With [credits](../credits.md) and [preferred coordinators](../preferred-coordinators.md), the simulated test above passes, and is no expected failure any more. Those entries have what real nodes still show.

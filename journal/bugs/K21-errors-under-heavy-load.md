@@ -49,3 +49,7 @@ The last row has more errors with the fix, at a higher offered rate. A simulator
 - **`batch:200`**, on three nodes that share 4 CPUs with the generator, had 5 timeouts of the driver in 9,500 requests after the large values, and 4 in 8,800. A new cluster had 3 in 8,700, so the large values are not the cause. The nodes refused no batch.
   With a driver timeout of 10 s, on 3 CPUs, no measured request failed: the slowest took 3.0 s, and the slowest in the nodes' logs 1.4 s. The rest is presumably the wait of an expensive request, or the generator. This case has no test.
 - **The node that shed its clients** was not run again. No node closed a connection in the 15 runs of `hot-row`.
+
+## In 0.7.0
+
+With [credits](../credits.md) and [preferred coordinators](../preferred-coordinators.md), the simulated test above passes, and is no expected failure any more. Those entries have what real nodes still show.

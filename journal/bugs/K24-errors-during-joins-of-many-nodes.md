@@ -11,3 +11,7 @@
   In that phase the joiners got about 4,200 messages, against 2,100 afterwards, with twice the pings and over 1.5 times the probes. A new cluster on the same replicas failed 6 to 18 at first, so timeouts that have not yet adapted probably contribute.
   The simulator charges a ping as much as a write, and **it is not shown that the real runs failed for this cause.** They were not repeated.
 - **Open.** No fix was tried, and that of [K21](K21-errors-under-heavy-load.md)'s repeated reads does not end it. `ColdJoinerScenarioTest` is expected to fail, and does on all of ten seeds.
+
+## In 0.7.0
+
+With [credits](../credits.md) and [preferred coordinators](../preferred-coordinators.md), the simulated test above passes, and is no expected failure any more. Those entries have what real nodes still show.

@@ -118,3 +118,7 @@ In four of the five first bursts, goodput fell again in the last seconds. In the
 A burst far beyond capacity fails later writes for longer than a request timeout: `SaturationScenarioTest.burstOnSixNodesDrainsWithinOneRequestTimeout` is expected to fail. Of its 50 writes, 29 and 27 fail on two seeds, and 4 and 4 with a window of 2.
 
 On the same six nodes, 6,000 clients of 900 players still end in large batches, with 83 to 8,336 errors in 4 s. One queue, larger batches and no deferred votes gave 0 to 6,822, which decides nothing.
+
+## In 0.7.0
+
+With [credits](../credits.md) and [preferred coordinators](../preferred-coordinators.md), the simulated test above passes, and is no expected failure any more. Those entries have what real nodes still show.

@@ -18,3 +18,7 @@
 - **Fix.** A new group takes only a queue that is unused, or whose timeout is within a factor of four of its own. In one run of the tester's script, all 1,050 requests on the healthy set succeeded during the fault, with a p90 below 50 ms.
 - **Test.** `SlowClusterScenarioTest.batchesOfASlowReplicaSetDelayNoBatchOfAnother`.
 - **Limit.** Groups that already share a queue when one of them slows down stay there until their claims end.
+
+## In 0.7.0
+
+Each replica set advances its own backlog, so the expected failure passes. The order across sets, which caused it, is gone with `commandDoesNotOvertakeTheBacklogOfAnEquallyFastReplicaSet`. Each contended group has [its own queue](../preferred-coordinators.md).
