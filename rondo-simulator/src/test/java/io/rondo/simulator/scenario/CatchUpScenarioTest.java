@@ -82,6 +82,22 @@ class CatchUpScenarioTest {
     }
 
     @Test
+    void writeBehindTheCursorInItsTokenIsStored() {
+        exceedHistory();
+        scenario.restart(1);
+        scenario.restart(2);
+        exceedHistory();
+        scenario.runFor(2 * SECOND);
+        Interception requests = restartUntilThirdRow();
+        scenario.awaitSuccess(scenario.submit(2, new Statement(Statement.Kind.PUT, TOKEN_A2, 1, 10)));
+        scenario.runFor(10 * MILLISECOND);
+        requests.release();
+        scenario.finish();
+
+        assertThat(scenario.getEventCount(Event.SNAPSHOT_OF_CHANGED_TOKENS)).isZero();
+    }
+
+    @Test
     void snapshotResumesAtAnotherSourceUnderWrites() {
         writeLargeRows();
         exceedHistory();
