@@ -13,6 +13,9 @@ versions are measured against it.
 - [Comparing with Cassandra](cassandra-comparison.md)
 - [Catch-up, repair and the scrub with large ranges](catch-up.md)
 - [Copies at 15 GB a node](large-copies.md)
+- [Comparing only the tokens that changed](changed-tokens.md)
+- [Streaming the blocks of table files](block-streaming.md)
+- [Bounding the memory of indexes and filters](index-memory.md)
 - [Hedging in the client](client-hedging.md)
 - [Exactly-once plug-ins for the drivers](driver-plugins.md)
 - [Histories in place of receipts](write-histories.md)

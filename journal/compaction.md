@@ -31,3 +31,16 @@ The backlog now counts bytes, in all levels. The rate had started at 16 MiB/s fo
 | Direct I/O for compactions (`setUseDirectIoForFlushAndCompaction`), on one of three nodes | 1.59 µs of CPU a row on both others | 1.69 | no |
 | Reading each flushed file back into the page cache | | misses no longer look there | removed |
 | Files of 12 MiB instead of 48 in the first level, since each copied range of 2 MB rewrote one | | not measured | yes |
+
+## Compression and other shapes
+
+`scripts/RowStoreBenchmark.java DIRECTORY 200000 50 online 10`, with random values, on busy CPUs, one run each.
+
+| Variant | Written by flushes and compactions | Compaction CPU (µs an operation) | Reads an operation | Peak space | Kept |
+|---|---|---|---|---|---|
+| 12; 9; 7, with LZ4 in the last level | 4.3x | 9.9 | 2.2 | 1.76x | |
+| LZ4 in all levels | 3.7x | 10.5 | 2.2 | 1.70x | for compactions; flushes gained 1% |
+| A first level of 48 flushes | 6.1x | 15.2 | 2.3 | 1.65x | no |
+| Universal compaction, with 25% of extra space | 3.0x | 8.0 | 4.4 | 2.18x | no |
+
+The total with the journal was not measured again in a cluster.
