@@ -31,6 +31,9 @@ The default rate is now 64 MiB/s for each event loop, up to 640.
 The first two rows include the sources' compactions. Computed from the third, 560 MB/s takes one core of each source and 3.5 of the receiver's warm ones. Under load the background budget leaves each of 16 import threads at
 least a fifth of a core, which gives about 700 MB/s.
 
+In one `remove` run with nine nodes, the two other nodes of the dead one's zone each copied 28 MB, within the same 2 s. That is too short for the script to time. A range still has only two sources,
+and in equal zones those are the same two nodes for all of a node's ranges, so their rate bounds the repair.
+
 ## Not shown
 
 **500 MB/s, and a CAS p99 within twice the normal one, were not measured on quiet cores.** One `replace` run on the three shared CPUs, at 1,500 operations a second, copied 55 MB/s, and the p99 rose from 24 to 90 ms.
