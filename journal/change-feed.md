@@ -24,6 +24,7 @@ Only the chosen options were built.
 | The same | three busy CPUs, one node, 4.6 million events | 117,000 (into `wc`, which counts words too) | |
 | Parallel reading, sorting and formatting; less jitter of barriers | three busy CPUs, 1.3 million events | 143,000 to 157,000 | 4.1 and 5.5 s |
 | Also sealing twice a second | idle, 2.3 million events; 20 CPUs, and 4 | 289,000 to 320,000; 313,000 | 3.6 and 5.5 s |
+| The same, on SeaweedFS | three busy CPUs shared with the store, one node, 1.8 million events | 83,000 to 124,000 | 3.6 and 4.2 s |
 
 The rows differ in more than one change, so they give no gain of each alone. The first figure was mostly start-up and compilation, which take about 9 s of CPU time.
 More than four CPUs gain nothing, probably because one thread builds the events and writes the text.
@@ -45,4 +46,4 @@ A [script](scripts/feed-under-truncations.py) replays the feed of a table with a
 1. The p99. The seal and upload threads work in bursts on the loops' cores, and only charge the background budget. Pacing them is untried, and must not make them fall behind, which causes a gap.
 2. A record holds the whole previous row, and the engine's memory and transfer estimates do not count it.
 3. No automated test covers `obsolete` or rebased ranges. The simulator checks the records, but does not run the consumer.
-4. A consumer far behind reads a block of every range of a merged segment for each batch. That was not timed on S3. It also keeps the intervals of all retained segments in memory.
+4. A consumer far behind reads a block of every range of a merged segment for each batch. That was not timed with a long log. It also keeps the intervals of all retained segments in memory.

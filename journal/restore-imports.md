@@ -32,4 +32,5 @@ whole restore command 7.3 s (260 MB/s on each node). More nodes were not run.
 
 1. Pack small ranges into one base object and one table file.
 2. Sort a long log on disk. Today a range's log is read again for each part of it that fits the memory.
-3. Time S3 and table restores.
+3. Time S3 on idle CPUs. One node that shared three busy CPUs with SeaweedFS and the command wrote base copies at 94 MB/s, restored a cluster at 66 MB/s, and a table at 16 MB/s, in single runs of 450 to 900 MB.
+4. A table restore commits its rows, so it is far below 200 MB/s.

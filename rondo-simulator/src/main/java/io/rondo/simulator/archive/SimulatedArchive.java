@@ -35,6 +35,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SimulatedArchive {
     private static final double BASE_CHANCE = 0.1;
+    private static final int MAX_THROTTLE_IN_INTERVALS = 50;
     private static final double OUTAGE_CHANCE = 0.03;
     private static final double FULL_SPOOL_CHANCE = 0.5;
 
@@ -182,8 +183,16 @@ public final class SimulatedArchive {
         BaseScan scan = source.startBaseScan(
                 random.nextInt(environment.parameters().ranges().getCount()), _ -> true);
         if (scan != null) {
-            continueBase(loop, scan, new ArrayList<>());
+            scheduleChunk(loop, scan, new ArrayList<>());
         }
+    }
+
+    /** A throttled scan lasts long enough for its replica to lag or to leave. */
+    private void scheduleChunk(EngineLoop loop, BaseScan scan, List<Row> rows) {
+        loop.getProcess()
+                .schedule(
+                        random.nextLogUniform(1, MAX_THROTTLE_IN_INTERVALS * intervalMicros),
+                        () -> loop.execute(_ -> continueBase(loop, scan, rows)));
     }
 
     private void continueBase(EngineLoop loop, BaseScan scan, List<Row> rows) {
@@ -194,7 +203,7 @@ public final class SimulatedArchive {
             }
             rows.addAll(chunk.rows());
             if (!chunk.isLast()) {
-                runLater(loop, _ -> continueBase(loop, scan, rows));
+                scheduleChunk(loop, scan, rows);
             } else if (!cluster.hasAlteredRows()) {
                 // A fault that alters rows beneath their checksums also alters a base, until a scrub repairs them.
                 checker.addBase(chunk.interval(), rows);
