@@ -63,6 +63,9 @@ public final class RowScript {
         }
         Optional<Table> table =
                 schema.getTables().filter(each -> each.id() == tableId).findAny();
+        if (table.isEmpty() && schema.getTables().flatMap(Table::streamIds).anyMatch(id -> id == tableId)) {
+            return ""; // An entry of an index.
+        }
         if (table.isEmpty()) {
             HexFormat hex = HexFormat.of();
             return "-- Unknown table ID %d: key 0x%s, value 0x%s\n"

@@ -62,7 +62,7 @@ final class Submitter {
     private final boolean canOverwrite;
     private final boolean hasVolatilePartitionKey;
     private final RequestHasher hasher;
-    private final Map<Integer, List<IndexLayout>> indexesByTableId = new HashMap<>();
+    private final Map<Integer, List<IndexLayout>> indexesByTableId;
 
     /** @param markerOffsets from an index into {@code statements} to the index of that statement's first value */
     Submitter(
@@ -76,12 +76,7 @@ final class Submitter {
         this.readClauses = readClauses;
         this.requestIds = requestIds;
         this.hasher = hasher;
-        for (int index = 0; index < statements.size(); index++) {
-            Table table = statements.get(index).layout().table();
-            if (!table.indexes().isEmpty()) {
-                indexesByTableId.computeIfAbsent(table.id(), _ -> IndexLayout.listOf(table));
-            }
-        }
+        indexesByTableId = collectIndexes(statements);
         hasArithmetic = statements.stream().anyMatch(WriteStatement::hasArithmetic);
         canOverwrite = !statements.stream()
                 .allMatch(statement -> statement.isOnCounterTable() && statement.kind() == WriteStatement.Kind.UPDATE);
@@ -158,6 +153,19 @@ final class Submitter {
 
     Fingerprint createFingerprint(Execution execution) {
         return hasher.createFingerprint(execution.getValues());
+    }
+
+    /** It runs for each batch, and allocates nothing unless a table has an index. */
+    private static Map<Integer, List<IndexLayout>> collectIndexes(List<WriteStatement> statements) {
+        Map<Integer, List<IndexLayout>> indexes = Map.of();
+        for (int index = 0; index < statements.size(); index++) {
+            Table table = statements.get(index).layout().table();
+            if (!table.indexes().isEmpty()) {
+                indexes = indexes.isEmpty() ? new HashMap<>() : indexes;
+                indexes.computeIfAbsent(table.id(), _ -> IndexLayout.listOf(table));
+            }
+        }
+        return indexes;
     }
 
     private static long countBytes(byte[] @Nullable [] values) {
