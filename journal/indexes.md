@@ -46,6 +46,8 @@ If the snapshot has a new entry, its row is missing, and the query repeats. That
 | Read the missing rows afterwards, if unchanged | Deleting a cell leaves no time, and a token's frontier rises with every trade of its player. |
 | **Ask writers to yield (`InsertHold`)** | Chosen. A writer that sees the hold repeats, up to 16 times. It is only a hint, so it needs no lease. Every write to an index now reads one more key. |
 
+With ten threads trading the ten rows of one value without a pause, on three shared cores, all 228 lookups succeeded, in 64 ms at the median, beside 589 trades a second.
+
 ## Builds
 
 The steps are those of [constraints](constraints.md): add the index, wait for the schema fence, scan, and store the result. The scan's entries are written without reading their
@@ -57,3 +59,9 @@ another node continues from there. One node runs a build; dividing the ring amon
 - `recover-range` can lose entries whose rows survive. Rebuilding automatically would stop every query by index for hours, so the operator decides.
 - A value with more than 63 rows is measured before its snapshot, as `IN` is, because each row can have 16 MiB.
 
+
+`verify --scenario index-ring` on three shared cores passed with `--seconds 20 --rate 60`. With `--seconds 30 --rate 200` it gave no wrong answer, but failed AVAILABILITY (3,170 of 9,104 requests).
+The median latency was 1.3 s before the first fault, which suggests CPU saturation; that was not confirmed on more cores.
+
+[Performance](../docs/performance.md#indexes) has the figures. On a table without an index, the four statements of `StatementAllocationTest` allocated 1,479, 3,270, 4,590 and 5,048 bytes
+before this change, and 1,480, 3,211, 4,657 and 4,995 after it, which is within their noise.
