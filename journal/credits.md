@@ -49,9 +49,20 @@ All ran on 4 CPUs of a machine with a load average above 70, whose speed varied 
 | The same: seconds with errors after the overload | 3 | 3 |
 | 3 nodes join 30, at 100 trades a second with [`faults-under-trades`](scripts/faults-under-trades): errors; longest wait | 0; 1.0 s | 0; 1.8 s |
 | 30 cold nodes, from their start through the preload of `bench`: refusals; timeouts | 0; 5 | **267; 56** |
-| The same at 100 trades a second: median of each second's p99 | 84 to 120 ms | 60 ms |
+| The same at 100 trades a second: median of each second's p99 | 100 ms | 60 ms |
 
 With that script, 1,000 Zipf trades a second on six nodes had no error and no wait above 0.9 s through a clock offset, a pause and a kill. Their p99 was 150 to 360 ms even without a fault, so that says nothing about its ratio.
+
+**`verify --scenario ring,resize,rejoin,all-down --seed 2` on 3 cores does not pass reliably.** Unserved requests, with the failed runs in bold. The builds did not run in turn, and the machine's load changed, so the table neither shows nor excludes a regression.
+
+| Build | `ring` | `resize` | `rejoin` | `all-down` |
+|---|---|---|---|---|
+| Half an hour before the credits | 1 | 2 | 0 | 0 |
+| Their parent, `163f212f` | | **735** | | 0 |
+| With credits and forwarding | 18; 3 | 24; 19 | 0 | 0 |
+| With all later steps | 53; **136** | **545**; 16 | 0; 0 | 0; **142** |
+
+Every failure came in a few seconds in which cold nodes took their load. Next: alternate the parent and the last build on a quiet machine.
 
 ## Cost, and what remains
 

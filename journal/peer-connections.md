@@ -11,7 +11,7 @@
 `ConnectionPlan` selects the carrying loops from both node IDs, so both ends select the same ones, and the peers spread over the loops. A message of another loop has two more bytes.
 All messages of one engine to one peer take the same path, so a ping still travels behind the requests that it acknowledges. The rule waits for the feature level of 0.7.0.
 
-With 16 loops on 300 nodes, of which 20 share a range with this one, that gives 600 sockets (computed).
+With 16 loops on 300 nodes, of which 20 share a range with this one, that gives 600 sockets (computed). Eighteen real nodes with two loops served trades without an error, and had 61 or 62 peer sockets each, control connections included.
 
 **Cost.** Such a message crosses one more thread at its sender, and a stalled loop delays the messages that it carries for others. Neither was measured.
 
