@@ -57,4 +57,14 @@ Three nodes of one loop and 256 MiB of storage memory shared three overloaded CP
 No request failed. The p99 of 30 s was between 50 ms and 1.6 s, and the worst intervals mostly had a pass, so that run says nothing about latency. Resident memory still rose; a profiler was attached in the last two minutes.
 The callback of the filter was a quarter of a compaction's CPU time.
 
+With both changes, 10 minutes on those CPUs stayed at 526 to 1,046 MB of rows, 0.007 to 0.010 file reads, and 1,111 to 1,154 MB of resident memory.
+One run on a quiet machine, with two loops on each node, unpinned, and 1 ms between zones, had no error:
+
+| Seconds | 90 | 120 | 150 | 180 | 210 | 240 |
+|---|---|---|---|---|---|---|
+| p99 (ms) | 4.5 | 5.4 | 5.6 | 4.0 | 5.1 | 7.2 |
+| Rows (MB) | 578 | 653 | 621 | 759 | 680 | 666 |
+| Resident memory (MB) | 1,401 | 1,414 | 1,419 | 1,422 | 1,424 | 1,421 |
+| File reads for a write | 0.020 | 0.010 | 0.010 | 0.007 | 0.008 | 0.009 |
+
 `head 1000000` took 4.9 s for the first query on those CPUs, and 8.5 ms afterwards. A transaction with `LIMIT 1` blocks its token while it skips such a run for the first time.

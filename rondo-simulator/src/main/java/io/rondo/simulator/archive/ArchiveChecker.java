@@ -7,11 +7,13 @@ import io.rondo.protocol.codec.ChangeCodec;
 import io.rondo.protocol.row.Change;
 import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Row;
+import io.rondo.protocol.row.RowFilter;
 import io.rondo.protocol.row.Write;
 import io.rondo.protocol.txn.LogInterval;
 import io.rondo.simulator.check.ProtocolChecker;
 import io.rondo.simulator.cluster.Cluster;
 import io.rondo.simulator.core.Invariant;
+import io.rondo.simulator.workload.SimulatedExpiryRules;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -136,6 +138,7 @@ final class ArchiveChecker {
         while (pointMicros <= log.interval().toMicros()) {
             applyEntries(archivedEntries, pointMicros, restored);
             applyEntries(committedEntries, pointMicros, expected);
+            omitRemovedGarbage(expected, restored, pointMicros);
             Invariant.ARCHIVE.require(
                     areEqual(restored, expected),
                     "the base %s and the log differ from the serial order at %d",
@@ -146,6 +149,17 @@ final class ArchiveChecker {
                     ? Long.MAX_VALUE
                     : committedEntries.element().timestamp().micros() + 1;
         }
+    }
+
+    /** A base may lack a row that a compaction has removed, but only if it has expired at the restored point. */
+    private void omitRemovedGarbage(
+            NavigableMap<byte[], byte[]> expected, NavigableMap<byte[], byte[]> restored, long pointMicros) {
+        RowFilter filter =
+                new SimulatedExpiryRules().createScrubFilter(pointMicros).filter();
+        expected.entrySet()
+                .removeIf(row -> !restored.containsKey(row.getKey())
+                        && cluster.getChecker().wasCompacted(new Row(row.getKey(), row.getValue()))
+                        && filter.filterValue(row.getKey(), row.getValue()) == null);
     }
 
     /** The archived entries of {@code range} from {@code fromMicros} up to the first gap. */

@@ -208,11 +208,15 @@ public final class ProtocolChecker {
         garbageRows.add(List.of(ByteBuffer.wrap(row.key()), ByteBuffer.wrap(row.value())));
     }
 
+    public boolean wasCompacted(Row row) {
+        return !garbageRows.isEmpty()
+                && garbageRows.contains(List.of(ByteBuffer.wrap(row.key()), ByteBuffer.wrap(row.value())));
+    }
+
     /** {@code expectedRows} without the recorded garbage that {@code actualRows} lack. */
     public List<Row> omitRemovedGarbage(List<Row> expectedRows, List<Row> actualRows) {
         return expectedRows.stream()
-                .filter(row -> garbageRows.isEmpty()
-                        || !garbageRows.contains(List.of(ByteBuffer.wrap(row.key()), ByteBuffer.wrap(row.value())))
+                .filter(row -> !wasCompacted(row)
                         || actualRows.stream().anyMatch(actual -> Arrays.equals(actual.key(), row.key())))
                 .toList();
     }
