@@ -16,8 +16,9 @@ class CampaignTest {
 
     @Test
     void staticRingKeepsEveryPromise() {
+        // SNAPSHOT_FILE_INGESTED occurs in about 1% of the seeds, so 800 seeds reach it about 8 times.
         assertSuccess(
-                Campaign.run(1, Long.getLong("rondo.seeds", 400), new Simulation.Mode(false, false), THREAD_COUNT, 1));
+                Campaign.run(1, Long.getLong("rondo.seeds", 800), new Simulation.Mode(false, false), THREAD_COUNT, 1));
     }
 
     @Test
