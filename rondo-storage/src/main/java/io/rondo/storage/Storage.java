@@ -419,7 +419,11 @@ public final class Storage implements Closeable {
 
         @Override
         public void executeScan(Runnable task) {
-            scanThreads.execute(() -> backgroundBudget.runTask(task));
+            // Clients wait for some scans, so those only take the budget from other work.
+            scanThreads.execute(() -> {
+                task.run();
+                backgroundBudget.chargeThread();
+            });
         }
 
         @Override
@@ -430,7 +434,6 @@ public final class Storage implements Closeable {
         @Override
         public void pauseIfDue() {
             host.pauseIfDue();
-            backgroundBudget.pauseTaskIfDue();
         }
 
         @Override

@@ -12,7 +12,7 @@ import java.util.function.LongSupplier;
 public final class BackgroundBudget {
     static final long SLICE_NANOS = 200_000;
 
-    /** Copies and scans have timeouts, so each of their threads keeps about a fifth of a core. */
+    /** Copies have timeouts, so each of their threads keeps about a fifth of a core. */
     private static final double MAX_TASK_PAUSE_RATIO = 4;
 
     private static final int CALLS_PER_CLOCK_READ = 8;
@@ -103,7 +103,7 @@ public final class BackgroundBudget {
             chargedCpuNanos = cpuNanos;
             if (pauseNanos > 0) {
                 LockSupport.parkNanos(pauseNanos);
-            } else {
+            } else if (maxPauseRatio > 0) {
                 // An event loop may be waiting for this core.
                 Thread.yield();
             }

@@ -40,11 +40,6 @@ final class DatabaseCursor implements AutoCloseable {
 
     /** {@code span} lies in the interval. */
     Page readPage(Span span) throws RocksDBException {
-        return readPage(span, () -> {});
-    }
-
-    /** Calls {@code rowListener}, which may block, before each row. */
-    Page readPage(Span span, Runnable rowListener) throws RocksDBException {
         PageBuilder page = new PageBuilder(span);
         byte[] end = SpanRead.getEnd(span);
         if (span.isReversed()) {
@@ -56,7 +51,6 @@ final class DatabaseCursor implements AutoCloseable {
             iterator.seek(span.start());
         }
         while (iterator.isValid()) {
-            rowListener.run();
             byte[] key = iterator.key();
             if (span.isReversed() ? Keys.ORDER.compare(key, span.start()) < 0 : Keys.ORDER.compare(key, end) >= 0) {
                 break;

@@ -134,7 +134,7 @@ final class RowDatabase implements AutoCloseable {
     private Page scanPage(Span span) throws IOException {
         return guarded.execute(database -> {
             try (DatabaseCursor cursor = new DatabaseCursor(database, span.start(), SpanRead.getEnd(span), 0)) {
-                return cursor.readPage(span, host.getBackgroundBudget()::pauseTaskIfDue);
+                return cursor.readPage(span);
             }
         });
     }
