@@ -105,3 +105,4 @@ versions are measured against it.
 - [Unmerged work](unmerged-work.md)
 - [The engine inside a node](engine-in-a-node.md)
 - [Hot tokens in a saturated cluster](saturated-tokens.md): variants compared inside one cluster, and what the history still costs
+- [One budget for background work](background-budget.md), and experiments at light load
