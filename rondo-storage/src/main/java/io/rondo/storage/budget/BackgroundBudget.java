@@ -96,6 +96,7 @@ public final class BackgroundBudget {
         }
 
         /** The pause is at most {@code maxPauseRatio} times the CPU time of the slice. */
+        @SuppressWarnings("ThreadPriorityCheck") // The yield only shortens latencies.
         void finishSlice(double maxPauseRatio) {
             long cpuNanos = threads.getCurrentThreadCpuTime();
             long costNanos = cpuNanos - chargedCpuNanos;
