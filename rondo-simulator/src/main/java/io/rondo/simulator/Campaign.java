@@ -23,8 +23,12 @@ import java.util.stream.Stream;
 /** Runs consecutive seeds in parallel, and adds up their results. */
 public final class Campaign {
     /** The events that only membership or a range move causes. */
-    private static final Set<Enum<?>> MOVE_EVENTS =
-            Set.of(Event.EPOCH_DRAINED, Event.RANGE_DROPPED, Event.RANGE_SURVEYED, Event.TRANSACTION_DOUBTED, Failure.CLOCK_UNCONFIRMED);
+    private static final Set<Enum<?>> MOVE_EVENTS = Set.of(
+            Event.EPOCH_DRAINED,
+            Event.RANGE_DROPPED,
+            Event.RANGE_SURVEYED,
+            Event.TRANSACTION_DOUBTED,
+            Failure.CLOCK_UNCONFIRMED);
 
     private static final Set<Enum<?>> ARCHIVE_EVENTS =
             Set.of(Event.ARCHIVE_TAKEOVER, Event.UNSEALED_OUTCOMES_DISCARDED);
