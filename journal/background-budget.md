@@ -54,3 +54,8 @@ These variants ([patch](patches/light-load-experiments.patch)) alternated within
 
 The last row bounds the gain of merging loops and their connections at light load. It would halve the CPU time, and add about 1 ms. No variant was kept, since the time saved is otherwise idle.
 At 190,000 ops/s, pinned loops, short scheduler slices and a spacing of 150 µs left the p99 at 13 to 19.
+
+## Ten minutes
+
+One run of `251797ec` at 197,000 ops/s, which is 70% of its own peak, had a p50 of 11, **a p99 of 1,055** and no error. The machine had 14% steal time, and the generator's own lag had a p99 of 1,007 ms.
+So the run decides nothing, and the goal of 10 ms is not shown.
