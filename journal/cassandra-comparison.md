@@ -47,3 +47,15 @@ the other operand. The Python driver sends `None` in a list as no bytes, not as 
 
 Cassandra types the inner operations of a chain by their literals, so `2 / 3 - (double) 3 * 0` stores 0 in a `double`. Rondo keeps
 0.667, and the generator's chains do not divide.
+
+## The last run
+
+The differential check runs generated data statements, 500 for each seed, against a node of each system:
+
+```sh
+./mvnw -pl rondo-cql -am test -Dtest=DifferentialCheck -Dsurefire.failIfNoSpecifiedTests=false \
+    -Drondo.host=HOST1 -Dcassandra.host=HOST2 -DfirstSeed=9001 -Dseeds=210
+```
+
+It also compares schema descriptions. Of the 104,531 data statements that run, 102,557 give equal results or errors, Cassandra fails on 283 with an internal error, and 1,691 show a known difference.
+A later run of 25 seeds showed one more: a float `% 0` in a write is not applied.

@@ -15,7 +15,19 @@ Zones as regions already gave a CAS in one round trip to the nearest quorum. But
 A join with a new name is refused while the cluster has its full number. Otherwise one misspelled name would make one node a failure domain with a copy of all data. So a cluster cannot grow from one datacenter to three online; that
 would need pending nodes that wait until all new datacenters have registered, and a schema event for the changed replication options.
 
-`docs/regions.md` has the figures of `scripts/measure-regions`. With one node in each region, trades from A took 63 ms at the median. With two they take 91 ms, because half of them cross replica sets, and a coordinator that is no replica needs all three votes.
+### Measured
+
+`scripts/measure-regions` with the Java driver: six nodes and the generator on three shared CPUs, which limit the rates. Round trips are 60 ms (A–B), 90 ms (A–C) and 150 ms (B–C). One run each, with no error or wrong answer.
+
+| Load | Clients in | ops/s | Write p50 / p99 (ms) |
+|---|---|---|---|
+| Uniform CAS | A; B; C | 100 | 65 / 83; 65 / 81; 94 / 106 |
+| Main job, 1,500 in flight | A; all | 21,200; 12,400 | 68 / 118; 116 / 303 |
+| Trades | A; all | 200 | 91 / 129; 95 / 170 |
+| 5,000 clients on one row | A; all | 27,600; 24,900 | 181 / 214; 196 / 315 |
+| Main job while A is killed | B | 500 | 153 / 163; no request took over 0.8 s |
+
+With one node in each region, trades from A took 63 ms at the median. With two they take 91 ms, because half of them cross replica sets, and a coordinator that is no replica needs all three votes.
 
 ### Round trips of 300 ms
 
