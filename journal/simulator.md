@@ -118,7 +118,7 @@ from the production `Ring` and `Shards`, so a bug there shows only through its c
 
 ## Campaigns of 0.5.0
 
-At `4f3a9d4`, 104,000 seeds without and 24,000 with ring changes had no violation. One of 12,000 with `--ring-changes --cql` has [an open defect](cluster-time.md#open-defect-two-groups-confirm-different-times).
+At `4f3a9d4`, 104,000 seeds without and 24,000 with ring changes had no violation. One of 12,000 with `--ring-changes --cql` has [an open defect](cluster-time.md#two-groups-confirm-different-times).
 Of the 92 planted bugs, 91 are detected. `restart-drops-relocated-outcome` is not, although it was at `d5419cb`; it needs a scenario of its own.
 That scenario showed that the removed line had become dead code, once applied transactions left the table of live ones. The line is gone, the patch now plants the same
 bug in today's replay, and `replayFromAppliedPartKeepsRelocatedOutcomeUnreplicated` detects it.
