@@ -114,7 +114,7 @@ public final class GroupIndex {
 
     /** Whether {@code key} is a write-once key above all of those in the table files, as that of a new request ID is. */
     public boolean isAboveAllFiles(byte[] key) {
-        return table.getFileBound().excludesKey(key) && !table.isUnknown(IndexSegment.getNumber(Keys.getToken(key)));
+        return table.getFileBound().excludesKey(key) && table.isBounded(IndexSegment.getNumber(Keys.getToken(key)));
     }
 
     /** Forgets groups that no scan will select again. Compactions remove their rows without a write. */
@@ -146,7 +146,8 @@ public final class GroupIndex {
     /** Reads a span of several tokens, with the contract of {@link Source#read}. No key of it may be damaged. */
     public void scan(Span span, long maxBytes, Consumer<@Nullable List<Page>> callback) {
         int firstNumber = IndexSegment.getNumber(span.getFirstToken());
-        if (table.isUnknown(firstNumber)) {
+        // A rebuild reads all rows, so for the bound alone it waits for a reader that does so too, such as the scrub.
+        if (span.group() == Keys.NO_GROUP ? !table.isBounded(firstNumber) : table.isUnknown(firstNumber)) {
             requestRebuild(firstNumber);
         }
         if (span.group() == Keys.NO_GROUP || span.isReversed()) {

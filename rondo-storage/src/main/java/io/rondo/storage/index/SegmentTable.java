@@ -14,23 +14,29 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The segments of one event loop, and their stored form: a row for each segment, and a root with the sum of their checksums,
- * the sequence of the loop's last flushed write and its {@link WriteOnceBound}. Rows that do not match the root, as in a store of an earlier release or
+ * the sequence of the loop's last flushed write and its {@link WriteOnceBound}. Rows that do not match the root, as in a store without an index or
  * after the loss of a block, leave every segment <em>unknown</em>.
+ *
+ * <pre>root = sequence:8 checksumSum:8 (bound:8 unboundedNumbers:bitset)?   releases 0.5.0 and 0.6.0 stored no bound</pre>
  */
 final class SegmentTable {
     private static final int ROOT_NUMBER = IndexSegment.COUNT;
     private static final int INVALIDATION_NUMBER = ROOT_NUMBER + 1;
-    private static final int ROOT_LENGTH = 3 * Long.BYTES;
+    private static final int ROOT_HEADER_LENGTH = 2 * Long.BYTES;
     private static final byte[] EMPTY_VALUE = {};
     private static final byte[] UNKNOWN_VALUE = {0};
 
     private final byte[] keyPrefix;
     private final @Nullable IndexSegment[] segments = new IndexSegment[IndexSegment.COUNT];
     private final BitSet unknownNumbers = new BitSet();
+
+    /** The segments whose lists are valid, but whose write-once keys {@link #fileBound} may not cover. */
+    private final BitSet unboundedNumbers = new BitSet();
+
     private final BitSet changedNumbers = new BitSet();
     private final int[] storedChecksums = new int[IndexSegment.COUNT];
 
-    /** Covers the known segments of the table files, and of the write buffers that have been frozen. */
+    /** Covers the {@linkplain #isBounded bounded} segments of the table files, and of the write buffers that have been frozen. */
     private final WriteOnceBound fileBound = new WriteOnceBound();
 
     private int tokenCount;
@@ -46,10 +52,10 @@ final class SegmentTable {
         Arrays.fill(values, EMPTY_VALUE);
         rows.forEach(row -> values[ByteBuffer.wrap(row.key()).getShort(keyPrefix.length)] = row.value());
         Arrays.setAll(storedChecksums, number -> computeChecksum(values[number]));
-        if (values[ROOT_NUMBER].length == ROOT_LENGTH) {
-            fileBound.raiseTo(ByteBuffer.wrap(values[ROOT_NUMBER]).getLong(ROOT_LENGTH - Long.BYTES));
-        }
-        boolean isValid = Arrays.equals(values[ROOT_NUMBER], encodeRoot(sequence))
+        ByteBuffer root = ByteBuffer.wrap(values[ROOT_NUMBER]);
+        boolean isValid = root.remaining() >= ROOT_HEADER_LENGTH
+                && root.getLong() == sequence
+                && root.getLong() == sumChecksums()
                 && (values[INVALIDATION_NUMBER].length == 0
                         || ByteBuffer.wrap(values[INVALIDATION_NUMBER]).getLong() < sequence);
         for (int number = 0; number < IndexSegment.COUNT; number++) {
@@ -60,6 +66,12 @@ final class SegmentTable {
             }
         }
         changedNumbers.set(0, IndexSegment.COUNT, !isValid);
+        if (isValid && root.hasRemaining()) {
+            fileBound.raiseTo(root.getLong());
+            unboundedNumbers.or(BitSet.valueOf(root));
+        } else if (isValid) {
+            unboundedNumbers.set(0, IndexSegment.COUNT);
+        }
     }
 
     /** The rows that must be stored together with the write {@code sequence}, in key order. */
@@ -89,6 +101,11 @@ final class SegmentTable {
 
     boolean isUnknown(int number) {
         return unknownNumbers.get(number);
+    }
+
+    /** Whether {@link #getFileBound} covers the segment. If not, it does so after a rebuild. */
+    boolean isBounded(int number) {
+        return !isUnknown(number) && !unboundedNumbers.get(number);
     }
 
     boolean isRebuildAffordable(int number) {
@@ -148,6 +165,7 @@ final class SegmentTable {
         IndexSegment old = segments[number];
         segments[number] = segment;
         unknownNumbers.clear(number);
+        unboundedNumbers.clear(number);
         recordChange(number, (segment == null ? 0 : segment.getTokenCount()) - (old == null ? 0 : old.getTokenCount()));
     }
 
@@ -171,11 +189,17 @@ final class SegmentTable {
     }
 
     private byte[] encodeRoot(long sequence) {
-        return ByteBuffer.allocate(ROOT_LENGTH)
+        byte[] unboundedBits = unboundedNumbers.toByteArray();
+        return ByteBuffer.allocate(ROOT_HEADER_LENGTH + Long.BYTES + unboundedBits.length)
                 .putLong(sequence)
-                .putLong(Arrays.stream(storedChecksums).asLongStream().sum())
+                .putLong(sumChecksums())
                 .putLong(fileBound.getHighestPrefix())
+                .put(unboundedBits)
                 .array();
+    }
+
+    private long sumChecksums() {
+        return Arrays.stream(storedChecksums).asLongStream().sum();
     }
 
     private static int computeChecksum(byte[] value) {

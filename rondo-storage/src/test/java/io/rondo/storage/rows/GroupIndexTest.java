@@ -15,6 +15,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
@@ -98,6 +99,41 @@ class GroupIndexTest {
         fixture.flushWrites();
         crashAndReplay();
         assertThat(scanRows(SPARSE_GROUP, 1000)).hasSize(3);
+    }
+
+    @Test
+    void indexOfRelease060KeepsItsListsAndHidesNoWriteOnceKey() throws IOException, RocksDBException {
+        writeDenseAndSparseRows();
+        Write.Put outcome = createWriteOnceRow(9, 5_000);
+        write(outcome);
+        fixture.flushWrites();
+        removeStoredBound();
+
+        assertThat(scanRows(SPARSE_GROUP, 1000)).hasSize(3);
+        write(createWriteOnceRow(0, 1));
+        fixture.flushWrites();
+        crashAndReplay();
+        assertThat(scanRows(SPARSE_GROUP, 1000)).hasSize(3);
+        assertThat(fixture.readPage(Span.ofKey(outcome.key())).rows()).hasSize(1);
+
+        byte[] newKey = createWriteOnceRow(9, 6_000).key();
+        assertThat(fixture.getLoop().getGroupIndex().isAboveAllFiles(newKey)).isFalse();
+        fixture.readPage(Span.ofInterval(Keys.getTokenStart(0), END));
+        fixture.runTasks();
+        assertThat(fixture.getLoop().getGroupIndex().isAboveAllFiles(newKey)).isTrue();
+        assertThat(fixture.readPage(Span.ofKey(outcome.key())).rows()).hasSize(1);
+    }
+
+    /** The root is the last row of an index that no import has invalidated. */
+    private void removeStoredBound() throws IOException, RocksDBException {
+        fixture.close();
+        try (RocksDB database = RocksDB.open(directory.toString());
+                RocksIterator iterator = database.newIterator()) {
+            iterator.seekForPrev(StoreMetadata.createIndexPrefix(1));
+            database.put(iterator.key(), Arrays.copyOf(iterator.value(), 2 * Long.BYTES));
+            GuardedDatabase.flushMemtable(database);
+        }
+        fixture.reopen();
     }
 
     @Test
