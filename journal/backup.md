@@ -66,7 +66,7 @@ A transaction can commit between the points of two of its ranges only if a repor
 
 The command opens its connections before the hold, and each step waits only for a quorum. The request that ends the hold first had one number for each range:
 about 70 KB, or 21 MB for 300 nodes while writes wait. It now has a bit set for each point. No large cluster was measured;
-[the figures of 0.4.0](figures-of-0.4.0.md#backup-and-restore) have the stall on three nodes. Without a backup, the engine tests one timer for each message and command.
+on three nodes, the slowest trade during a backup took 57 to 120 ms in one run of `scripts/backup-stall`. Without a backup, the engine tests one timer for each message and command.
 
 ## Tests
 

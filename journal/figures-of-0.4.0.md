@@ -233,7 +233,7 @@ One run each, with TLS and the data directories on tmpfs, on 14 CPUs that other 
 ## Ring changes
 
 All nodes run on one machine, beside other work, at commits up to `7e1455a` unless stated. Nodes are added with `cluster add` and loaded with `bench --rate`.
-[Separate machines](#separate-machines) has the runs with 10 GB, and [membership](../docs/membership.md#registers-and-gossip) the simulation of 1,000 nodes.
+[Separate machines](#separate-machines) has the runs with 10 GB, and [membership](../rondo-membership/README.md#measured) the simulation of 1,000 nodes.
 
 | Case | Result | Target |
 |---|---|---|
@@ -257,7 +257,7 @@ by a factor of two, and the hypervisor takes up to half of some nodes' time. An 
 
 ### Size
 
-Commit `7277977`, on nodes of 4 cores and 16 GB with two event loops, and one generator of 4 cores for every three nodes ([commands](../docs/benchmarking.md#several-generators)).
+Commit `7277977`, on nodes of 4 cores and 16 GB with two event loops, and one generator of 4 cores for every three nodes ([commands](../rondo-workload/README.md#many-generators)).
 Ten of the 100 generators had 8 cores. The steady load has uniform players, and 100 hot rows that take 1% and have their own generator. A quarter of it goes through `rondo-client`,
 and the rest through the driver with `ReplicaFirstPolicy`. The players are divided in two ways:
 

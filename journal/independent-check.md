@@ -203,7 +203,7 @@ Open, all but the first by reading:
 ### Promises and runs in 0.5.0
 
 The promises are P1 to P5, requests that apply once, atomic transactions and snapshots, deletions that last, TTLs, definite errors, and old disks that never vote. `verify` checks
-[each of them](../docs/guarantees.md#what-is-checked) in every run. Unlike earlier checks, this one used that recorder, and no loss of power. Machines had 8 cores and ext4.
+[each of them](../rondo-verify/README.md#what-is-checked) in every run. Unlike earlier checks, this one used that recorder, and no loss of power. Machines had 8 cores and ext4.
 
 | Runs | Faults | Result |
 |---|---|---|

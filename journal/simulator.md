@@ -91,7 +91,7 @@ raised the successes among 2,000 writes from 774 to 850, and cut the timeouts fr
 ## Checking claims instead of consequences
 
 A million seeds missed a false "replicated" label, because its consequence needed three coincidences. Every other label and omission has the same weakness, so
-[each is now checked](../docs/testing.md#checks) when it is sent.
+[each is now checked](../rondo-simulator/README.md#checks) when it is sent.
 
 Two designs were not built. Assertions inside the engine share its beliefs, and would not survive a change of its data structures. Replaying the synced journal into a
 second engine after each reply is exact, but costs a replay for each message. Instead the checkers keep what each node has said, across restarts, and compare journal positions.
