@@ -1,14 +1,5 @@
 # Migration from Cassandra
 
-**Not in main.** It missed the session's deadline, and is all in [`patches/migration.patch`](patches/migration.patch), with its documentation and `scripts/MigrationCheck.java`. Before it lands:
-
-- `CampaignTest.migrationLosesAndRevivesNoRow` fails: its 8 seeds violate no invariant, but never reach `SOURCE_TOO_SLOW`. Make `SimulatedSource` stall more often.
-- Show that the four planted bugs (two of them for indexes) are detected, run the linter, and add `ImportCommand` to `DecoderFuzzTest`.
-- Never tried: the refusal while Cassandra takes writes, `--source-config` with logins, and a restore of a backup taken during a migration.
-- 100,000 rows a second for each node is not shown.
-
-`verify --scenario migrate --seconds 20 --rate 60` passed once, with 7 faults.
-
 ## Problem
 
 The documented recipe wrote to both stores and copied with `INSERT ... IF NOT EXISTS`. It forbade deletes, which every trade has. In a test by a model, 189 trades

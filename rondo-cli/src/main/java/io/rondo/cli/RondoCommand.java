@@ -6,6 +6,7 @@ import io.rondo.cli.admin.AdminCommand;
 import io.rondo.cli.bench.BenchCommand;
 import io.rondo.cli.bench.MergeCommand;
 import io.rondo.cli.cluster.ClusterCommand;
+import io.rondo.cli.migrate.MigrateCommand;
 import io.rondo.cli.shell.ShellCommand;
 import io.rondo.cli.verify.VerifyCommand;
 import io.rondo.server.config.ConfigException;
@@ -44,6 +45,7 @@ public final class RondoCommand {
             NodeCommand.class,
             ClusterCommand.class,
             AdminCommand.class,
+            MigrateCommand.class,
             CommandLine.HelpCommand.class);
 
     private RondoCommand() {}

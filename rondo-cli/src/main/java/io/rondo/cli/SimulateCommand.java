@@ -2,6 +2,7 @@ package io.rondo.cli;
 
 import io.rondo.simulator.Campaign;
 import io.rondo.simulator.Simulation;
+import io.rondo.simulator.application.Feature;
 import io.rondo.simulator.core.Violation;
 import java.io.PrintWriter;
 import java.util.concurrent.Callable;
@@ -52,8 +53,12 @@ final class SimulateCommand implements Callable<Integer> {
             description = "Send frames from models of the four stock drivers, and break their connections.")
     private boolean hasDrivers;
 
-    @Option(names = "--indexes", description = "Build and query secondary indexes among the faults. Implies --drivers.")
-    private boolean hasIndexes;
+    @Option(
+            names = "--feature",
+            paramLabel = "NAME",
+            description =
+                    "Build indexes, or migrate tables, among the faults: ${COMPLETION-CANDIDATES}. Implies --drivers.")
+    private Feature feature = Feature.NONE;
 
     @Option(names = "--trace", description = "Print every message, fault and decision of one --seed.")
     private boolean isTracing;
@@ -69,7 +74,7 @@ final class SimulateCommand implements Callable<Integer> {
         if ((seedCount != null && seedCount < 1) || threadCount < 1 || maxFailureCount < 1) {
             throw new ParameterException(spec.commandLine(), "--seeds, --threads and --max-failures must be positive");
         }
-        if ((hasDrivers || hasIndexes) && (hasCql || hasClockSteps || hasArchive)) {
+        if ((hasDrivers || feature != Feature.NONE) && (hasCql || hasClockSteps || hasArchive)) {
             throw new ParameterException(spec.commandLine(), "--drivers excludes --cql, --clock-steps and --archive");
         }
         if (seed != null && seedCount == null) {
@@ -87,8 +92,8 @@ final class SimulateCommand implements Callable<Integer> {
                 hasCql,
                 hasClockSteps,
                 hasArchive,
-                hasDrivers || hasIndexes,
-                hasIndexes);
+                hasDrivers || feature != Feature.NONE,
+                feature);
     }
 
     private int replaySeed(long replayedSeed) {

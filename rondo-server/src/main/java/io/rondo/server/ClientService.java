@@ -26,6 +26,7 @@ import io.rondo.server.config.CurrentSettings;
 import io.rondo.server.loop.LoopRuntime;
 import io.rondo.server.loop.PeriodicTask;
 import io.rondo.server.loop.Sockets;
+import io.rondo.server.migration.CassandraReader;
 import io.rondo.server.routing.EngineGroup;
 import io.rondo.server.security.NodeTls;
 import io.rondo.server.security.UnauthenticatedConnections;
@@ -97,6 +98,7 @@ final class ClientService {
                 new SecureRandom(),
                 TaskScheduler.of(executor),
                 lowPriority,
+                new CassandraReader(),
                 accessControl,
                 LoggerFactory.getLogger(RequestProcessor.class)::error));
         DeletionLog.logDeletions(membership.getRegister(RegisterName.SCHEMA), processor::getSchema, executor);
@@ -134,7 +136,7 @@ final class ClientService {
 
         var _ = loops.getControlLoop()
                 .getIo()
-                .scheduleWithFixedDelay(processor::resumeValidations, 1, 1, TimeUnit.SECONDS);
+                .scheduleWithFixedDelay(processor::resumeBackgroundWork, 1, 1, TimeUnit.SECONDS);
         inviteDrivers();
         if (hasTakenAddress) {
             RECONNECTION_DELAYS_MILLIS.forEach(this::scheduleReconnection);

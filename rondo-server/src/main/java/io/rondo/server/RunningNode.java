@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.netty.channel.ChannelHandler;
 import io.rondo.cql.command.Commands;
 import io.rondo.cql.index.IndexCommands;
+import io.rondo.cql.migration.ImportCommand;
 import io.rondo.cql.receipt.Receipts;
 import io.rondo.cql.reclaim.CqlExpiryRules;
 import io.rondo.cql.request.RoleCommands;
@@ -406,8 +407,8 @@ final class RunningNode implements MembershipListener, AdministeredNode {
                 new RowExportFiles(directory.getPath(), membership),
                 observations,
                 membership,
-                Membership.extendDecoder(RestoreCommand.extendDecoder(
-                        IndexCommands.extendDecoder(Receipts.extendDecoder(Commands::decode)))),
+                Membership.extendDecoder(RestoreCommand.extendDecoder(ImportCommand.extendDecoder(
+                        IndexCommands.extendDecoder(Receipts.extendDecoder(Commands::decode))))),
                 CqlExpiryRules.ofRegister(membership.getRegister(RegisterName.SCHEMA)),
                 connector,
                 handshaker,

@@ -48,7 +48,7 @@ public final class Campaign {
     private Campaign(Simulation.Mode mode, int maxFailureCount) {
         this.maxFailureCount = maxFailureCount;
         if (mode.hasDrivers()) {
-            DriverWorkload.getRequiredEvents(mode.hasIndexes()).forEach(event -> eventCounts.put(event.name(), 0L));
+            DriverWorkload.getRequiredEvents(mode.feature()).forEach(event -> eventCounts.put(event.name(), 0L));
             return;
         }
         Stream<Enum<?>> requiredEvents = mode.hasCql()

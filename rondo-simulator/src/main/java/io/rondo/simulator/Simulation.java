@@ -1,6 +1,7 @@
 package io.rondo.simulator;
 
 import io.rondo.simulator.application.DriverWorkload;
+import io.rondo.simulator.application.Feature;
 import io.rondo.simulator.archive.SimulatedArchive;
 import io.rondo.simulator.check.ProtocolChecker;
 import io.rondo.simulator.cluster.Cluster;
@@ -39,7 +40,7 @@ public final class Simulation {
      * @param hasClockSteps with {@code hasRingChanges}: an uncounted outage before the faults, and steps of cluster time among them
      * @param hasArchive a {@link SimulatedArchive} that runs during the faults
      * @param hasDrivers the {@link DriverWorkload}, in place of any other. It always runs membership.
-     * @param hasIndexes with {@code hasDrivers}: also indexes, which are built among the faults
+     * @param feature with {@code hasDrivers}: what runs beside that workload
      */
     public record Mode(
             boolean hasRingChanges,
@@ -47,17 +48,17 @@ public final class Simulation {
             boolean hasClockSteps,
             boolean hasArchive,
             boolean hasDrivers,
-            boolean hasIndexes) {
-        public static Mode ofIndexes(boolean hasRingChanges) {
-            return new Mode(hasRingChanges, false, false, false, true, true);
+            Feature feature) {
+        public static Mode ofFeature(Feature feature, boolean hasRingChanges) {
+            return new Mode(hasRingChanges, false, false, false, true, feature);
         }
 
         public static Mode ofDrivers(boolean hasRingChanges) {
-            return new Mode(hasRingChanges, false, false, false, true, false);
+            return ofFeature(Feature.NONE, hasRingChanges);
         }
 
         public Mode(boolean hasRingChanges, boolean hasCql, boolean hasClockSteps, boolean hasArchive) {
-            this(hasRingChanges, hasCql, hasClockSteps, hasArchive, false, false);
+            this(hasRingChanges, hasCql, hasClockSteps, hasArchive, false, Feature.NONE);
         }
 
         public Mode(boolean hasRingChanges, boolean hasCql, boolean hasClockSteps) {
@@ -114,9 +115,8 @@ public final class Simulation {
         this.cluster = new Cluster(environment, controlPlane, checker);
         this.clients = new Clients(cluster, new History(mode.hasArchive()));
         this.cql = mode.hasCql() ? new CqlWorkload(cluster, mode.hasRingChanges()) : null;
-        this.drivers = mode.hasDrivers()
-                ? new DriverWorkload(cluster, (MembershipRing) controlPlane, mode.hasIndexes())
-                : null;
+        this.drivers =
+                mode.hasDrivers() ? new DriverWorkload(cluster, (MembershipRing) controlPlane, mode.feature()) : null;
         this.archive = mode.hasArchive() ? new SimulatedArchive(cluster, checker) : null;
         this.finalChecks = new FinalChecks(cluster, clients, checker);
     }

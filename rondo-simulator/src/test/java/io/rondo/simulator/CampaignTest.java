@@ -2,6 +2,7 @@ package io.rondo.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rondo.simulator.application.Feature;
 import io.rondo.simulator.archive.ArchiveEvent;
 import io.rondo.testing.KnownBug;
 import java.util.stream.LongStream;
@@ -67,8 +68,18 @@ class CampaignTest {
 
     @Test
     void indexesAgreeWithTheirRows() {
-        assertSuccess(
-                Campaign.run(1, Long.getLong("rondo.seeds", 12), Simulation.Mode.ofIndexes(true), THREAD_COUNT, 1));
+        assertSuccess(Campaign.run(
+                1, Long.getLong("rondo.seeds", 12), Simulation.Mode.ofFeature(Feature.INDEXES, true), THREAD_COUNT, 1));
+    }
+
+    @Test
+    void migrationLosesAndRevivesNoRow() {
+        assertSuccess(Campaign.run(
+                1,
+                Long.getLong("rondo.seeds", 8),
+                Simulation.Mode.ofFeature(Feature.MIGRATION, true),
+                THREAD_COUNT,
+                1));
     }
 
     @Test

@@ -21,6 +21,9 @@ public final class KeySpace {
     /** The same for statements on the schema and the roles, in the metadata partition. */
     public static final byte STATEMENT_GROUP = 6;
 
+    /** The progress of the migration of a table. It is kept for good, so that no late import takes effect. */
+    public static final byte MIGRATION = 7;
+
     /** The horizon of a range, in its last token. No key space follows it. */
     public static final byte HORIZON = 0x7F;
 

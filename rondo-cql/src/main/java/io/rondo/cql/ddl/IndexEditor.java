@@ -70,7 +70,7 @@ public final class IndexEditor {
                 id,
                 column.id(),
                 statement.isUnique(),
-                Index.State.BUILDING,
+                table.isMigrating() ? Index.State.RESTORING : Index.State.BUILDING,
                 builderId);
         return table.withIndexes(
                 Stream.concat(table.indexes().stream(), Stream.of(index)).toList());

@@ -69,6 +69,7 @@ final class Options {
                 case "comment" -> comment = readScalar(name, option.getValue());
                 case "default_time_to_live" -> ttlSeconds = parseTtl(readScalar(name, option.getValue()));
                 case "cdc" -> hasChangeFeed = readBoolean(name, option.getValue());
+                case MigrationEditor.OPTION_NAME -> {}
                 case "id" -> throw CqlException.unsupported("choosing the ID of a table");
                 default -> {
                     if (!IGNORED_TABLE_OPTIONS.contains(name)) {
@@ -107,7 +108,7 @@ final class Options {
         throw CqlException.syntax("Property '" + name + "' must be given as a constant");
     }
 
-    private static Map<String, String> readMap(String name, Expression value) {
+    static Map<String, String> readMap(String name, Expression value) {
         if (!(value instanceof Expression.MapLiteral map)) {
             throw CqlException.configuration("Property '" + name + "' must be a map with at least one entry");
         }

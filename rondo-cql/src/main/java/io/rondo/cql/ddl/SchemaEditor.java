@@ -20,6 +20,7 @@ import io.rondo.cql.syntax.SchemaStatement.DropTable;
 import io.rondo.cql.syntax.SchemaStatement.DropType;
 import io.rondo.cql.type.UserType;
 import io.rondo.protocol.ring.FeatureLevel;
+import io.rondo.protocol.ring.Ranges;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
@@ -38,6 +39,7 @@ public final class SchemaEditor {
     private final List<String> warnings = new ArrayList<>();
     private FeatureLevel featureLevel = FeatureLevel.LATEST;
     private int metadataLossCount;
+    private Ranges ranges = new Ranges(2);
     private boolean hasArchive;
     private Constraint.Validation validation = new Constraint.Validation(0, new UUID(0, 0));
 
@@ -59,6 +61,11 @@ public final class SchemaEditor {
         hasArchive = isArchiving;
     }
 
+    /** Those of the cluster, by which a new migration divides its table. */
+    public void setRanges(Ranges clusterRanges) {
+        ranges = clusterRanges;
+    }
+
     public void setMetadataLossCount(int lossCount) {
         metadataLossCount = lossCount;
     }
@@ -78,6 +85,10 @@ public final class SchemaEditor {
             Features.checkAvailable(featureLevel, "CHECK");
         }
         changed.getTables().filter(Table::hasChangeFeed).forEach(this::checkChangeFeed);
+        if (changed.getTables().anyMatch(Table::isMigrating)) {
+            Features.checkAvailable(featureLevel, "A migration");
+            MigrationEditor.checkChange(schema, changed);
+        }
         return changed;
     }
 
@@ -156,7 +167,8 @@ public final class SchemaEditor {
         String name = statement.table().name();
         checkName("Table", name);
         if (!keyspace.tables().containsKey(name)) {
-            return keyspace.withTable(TableEditor.create(statement, keyspace, selectTableId(), warnings));
+            Table table = TableEditor.create(statement, keyspace, selectTableId(), warnings);
+            return keyspace.withTable(MigrationEditor.startMigration(table, statement.options(), ranges));
         }
         if (!statement.isConditional()) {
             throw new AlreadyExistsException(keyspace.name(), name);
@@ -179,7 +191,9 @@ public final class SchemaEditor {
                                             table,
                                             former.column().type()));
                 });
-        return altered;
+        return statement.alteration() instanceof SchemaStatement.Alteration.SetOptions change
+                ? MigrationEditor.adjustMigration(altered, change.options())
+                : altered;
     }
 
     private Keyspace createIndex(Keyspace keyspace, Table table, SchemaStatement.CreateIndex statement) {

@@ -39,6 +39,7 @@ final class Attempt implements Execution, Database {
     private byte[] @Nullable [] values = StatementMessage.NO_VALUES;
     private @Nullable Database systemDatabase;
     private @Nullable WriteInterceptor writeInterceptor;
+    private @Nullable MigrationGate migrationGate;
     private List<ColumnSpec> preparedColumns = List.of();
     private @Nullable Result result;
     private @Nullable CqlException error;
@@ -57,6 +58,9 @@ final class Attempt implements Execution, Database {
 
     void setPlanned(PlannedRequest newPlanned) {
         planned = newPlanned;
+        migrationGate = newPlanned.getMigratingTables().isEmpty()
+                ? null
+                : new MigrationGate(request, newPlanned.getMigratingTables());
         request.setLabel(newPlanned.getLabel());
         preparedColumns = newPlanned instanceof PlannedStatement statement ? statement.getResultColumns() : List.of();
     }
@@ -217,11 +221,22 @@ final class Attempt implements Execution, Database {
     public void submit(Command command, Callback<byte[]> callback) {
         if (BoundedDatabase.needsLimit(command)) {
             new BoundedDatabase(this, Limits.MAX_INPUT_BYTES).submit(command, callback);
-        } else if (writeInterceptor != null) {
+        } else if (migrationGate != null) {
+            migrationGate.admitCommand(command, callback, () -> submitAdmitted(command, callback));
+        } else {
+            submitAdmitted(command, callback);
+        }
+    }
+
+    private void submitAdmitted(Command command, Callback<byte[]> callback) {
+        if (writeInterceptor != null) {
             isWriteSubmitted = true;
             DeadlineDatabase database = request.getEnvironment().database();
             writeInterceptor.submitWrite(
-                    (extended, next) -> database.submit(extended, startDatabaseCall(), next), command, callback);
+                    (extended, next) ->
+                            database.submit(extended, startDatabaseCall(), traceCall("a transaction", next)),
+                    command,
+                    callback);
         } else {
             isWriteSubmitted = isWrite();
             request.getEnvironment()
@@ -232,6 +247,14 @@ final class Attempt implements Execution, Database {
 
     @Override
     public void read(List<Span> spans, Callback<ReadResult> callback) {
+        if (migrationGate != null) {
+            migrationGate.admitRead(spans, callback, () -> readAdmitted(spans, callback));
+        } else {
+            readAdmitted(spans, callback);
+        }
+    }
+
+    private void readAdmitted(List<Span> spans, Callback<ReadResult> callback) {
         request.getEnvironment().database().read(spans, startDatabaseCall(), traceCall("a read", callback));
     }
 

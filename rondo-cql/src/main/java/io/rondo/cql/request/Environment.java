@@ -8,6 +8,7 @@ import io.rondo.cql.activity.TraceStore;
 import io.rondo.cql.auth.AccessControl;
 import io.rondo.cql.horizon.InheritedHorizon;
 import io.rondo.cql.metadata.ResponseTracker;
+import io.rondo.cql.migration.Migrations;
 import io.rondo.cql.plan.ClusterMetadata;
 import io.rondo.cql.plan.ReadBudget;
 import io.rondo.cql.priority.LowPriorityService;
@@ -40,6 +41,7 @@ record Environment(
         RandomGenerator random,
         TaskScheduler executor,
         LowPriorityService lowPriority,
+        Migrations migrations,
         ReadBudget readBudget,
         WorkingMemory workingMemory,
         ResendGuard resendGuard,

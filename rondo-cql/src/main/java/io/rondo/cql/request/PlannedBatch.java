@@ -7,12 +7,14 @@ import io.rondo.cql.activity.StatementLabel;
 import io.rondo.cql.auth.Grant;
 import io.rondo.cql.plan.Plan;
 import io.rondo.cql.planner.Planner;
+import io.rondo.cql.schema.Table;
 import io.rondo.cql.syntax.DataStatement;
 import io.rondo.protocol.api.Command;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** The statements of a BATCH message, combined into one plan. Immutable. */
 record PlannedBatch(
@@ -20,7 +22,8 @@ record PlannedBatch(
         long schemaVersion,
         List<Grant> requiredGrants,
         ResultMetadata.Cache metadataCache,
-        StatementLabel getLabel)
+        StatementLabel getLabel,
+        List<Table> getMigratingTables)
         implements PlannedRequest {
     static PlannedBatch combine(BatchMessage batch, List<PlannedStatement> statements) {
         for (int index = 0; index < statements.size(); index++) {
@@ -31,6 +34,7 @@ record PlannedBatch(
         List<Plan> plans = new ArrayList<>(statements.size());
         List<StatementLabel> labels = new ArrayList<>();
         Set<Grant> grants = new LinkedHashSet<>();
+        List<Table> migratingTables = List.of();
         for (PlannedStatement statement : statements) {
             if (!(statement.getStatement() instanceof DataStatement.Modification)) {
                 throw CqlException.invalid(
@@ -41,6 +45,11 @@ record PlannedBatch(
                 labels.add(statement.getLabel());
             }
             grants.addAll(statement.getRequiredGrants(false));
+            if (!statement.getMigratingTables().isEmpty()
+                    && !migratingTables.containsAll(statement.getMigratingTables())) {
+                migratingTables = Stream.concat(migratingTables.stream(), statement.getMigratingTables().stream())
+                        .toList();
+            }
         }
         long schemaVersion = statements.isEmpty()
                 ? Command.ANY_SCHEMA_VERSION
@@ -50,7 +59,8 @@ record PlannedBatch(
                 schemaVersion,
                 List.copyOf(grants),
                 new ResultMetadata.Cache(),
-                new StatementLabel.Batch(labels));
+                new StatementLabel.Batch(labels),
+                migratingTables);
     }
 
     @Override

@@ -3,6 +3,7 @@ package io.rondo.cql.request;
 import io.rondo.cql.activity.StatementLabel;
 import io.rondo.cql.auth.Grant;
 import io.rondo.cql.plan.Plan;
+import io.rondo.cql.schema.Table;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +21,11 @@ sealed interface PlannedRequest permits PlannedStatement, PlannedBatch, PlannedL
     ResultMetadata.Cache getMetadataCache();
 
     boolean isWrite();
+
+    /** The tables whose rows the request uses, and that are still being copied from their source. */
+    default List<Table> getMigratingTables() {
+        return List.of();
+    }
 
     default StatementLabel getLabel() {
         return StatementLabel.Single.UNPLANNED;

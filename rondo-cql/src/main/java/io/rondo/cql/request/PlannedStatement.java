@@ -13,6 +13,7 @@ import io.rondo.cql.priority.CostPredictor;
 import io.rondo.cql.schema.Schema;
 import io.rondo.cql.schema.SchemaScope;
 import io.rondo.cql.schema.Table;
+import io.rondo.cql.select.StatusPlan;
 import io.rondo.cql.syntax.DataStatement;
 import io.rondo.cql.syntax.ParsedStatement;
 import io.rondo.cql.syntax.Statement;
@@ -20,6 +21,7 @@ import io.rondo.cql.system.SystemSchema;
 import io.rondo.cql.type.ColumnSpec;
 import io.rondo.cql.type.DataType;
 import io.rondo.cql.type.UserType;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +36,7 @@ final class PlannedStatement implements PlannedRequest {
     private final @Nullable Plan plan;
     private final @Nullable Table generatedTable;
     private final Set<Table> tables;
+    private final List<Table> migratingTables;
     private final StatementLabel label;
     private final List<Grant> requiredGrants;
     private final List<ColumnSpec> resultColumns;
@@ -64,6 +67,7 @@ final class PlannedStatement implements PlannedRequest {
         sharedBytes = scope.getSharedBytes();
         requiredGrants = Grant.getRequired(parsed.statement(), scope);
         tables = scope.getUsedTables();
+        migratingTables = plan instanceof StatusPlan ? List.of() : selectMigratingTables(tables);
         label = new StatementLabel.Single(parsed.redactedText(), TableName.listNames(tables), !isWrite());
         if (isWrite() && tables.stream().anyMatch(table -> SystemSchema.isSystemKeyspace(table.keyspace()))) {
             throw CqlException.unauthorized("System tables can only be read, with a plain SELECT");
@@ -136,6 +140,11 @@ final class PlannedStatement implements PlannedRequest {
         return Grant.extendForRequestId(requiredGrants, getStatement(), hasRequestId);
     }
 
+    @Override
+    public List<Table> getMigratingTables() {
+        return migratingTables;
+    }
+
     Set<Table> getTables() {
         return tables;
     }
@@ -188,6 +197,19 @@ final class PlannedStatement implements PlannedRequest {
                 && !select.selectors().isEmpty()
                 && hasMarkers()
                 && resultColumns.stream().noneMatch(column -> containsUserType(column.type()));
+    }
+
+    /** They are sorted, because the hash of a table differs between processes, and a simulation must not. */
+    private static List<Table> selectMigratingTables(Set<Table> tables) {
+        for (Table table : tables) {
+            if (table.isMigrating()) {
+                return tables.stream()
+                        .filter(Table::isMigrating)
+                        .sorted(Comparator.comparingInt(Table::id))
+                        .toList();
+            }
+        }
+        return List.of();
     }
 
     static boolean containsUserType(DataType type) {

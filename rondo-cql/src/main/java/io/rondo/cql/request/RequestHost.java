@@ -2,6 +2,7 @@ package io.rondo.cql.request;
 
 import io.rondo.cql.TaskScheduler;
 import io.rondo.cql.auth.AccessControl;
+import io.rondo.cql.migration.SourceReader;
 import io.rondo.cql.priority.LowPriorityService;
 import io.rondo.cql.system.ClusterView;
 import io.rondo.protocol.api.DeadlineDatabase;
@@ -28,5 +29,6 @@ public record RequestHost(
         RandomGenerator random,
         TaskScheduler scheduler,
         LowPriorityService lowPriority,
+        SourceReader migrationSources,
         @Nullable AccessControl accessControl,
         BiConsumer<String, Throwable> defectListener) {}

@@ -13,6 +13,8 @@ import io.rondo.cql.auth.AccessControl;
 import io.rondo.cql.driver.DriverTrait;
 import io.rondo.cql.history.CoordinatorId;
 import io.rondo.cql.metadata.ResponseTracker;
+import io.rondo.cql.migration.MigrationHost;
+import io.rondo.cql.migration.Migrations;
 import io.rondo.cql.plan.ReadBudget;
 import io.rondo.cql.priority.LowPriorityService;
 import io.rondo.cql.receipt.MetadataReceiptDeletion;
@@ -50,9 +52,10 @@ public final class RequestProcessor {
         TaskScheduler executor = host.scheduler();
         AccessControl accessControl = host.accessControl();
         WriteOrigin localOrigin = cluster.createWriteOrigin(0, 0);
+        StoredValue<Schema> schema = new StoredValue<>(host.schemaRegister(), new SchemaCodec(), executor);
         environment = new Environment(
                 host.database(),
-                new StoredValue<>(host.schemaRegister(), new SchemaCodec(), executor),
+                schema,
                 cluster,
                 new SystemTables(cluster, clock),
                 new NodeActivity(clock),
@@ -61,6 +64,14 @@ public final class RequestProcessor {
                 host.random(),
                 executor,
                 host.lowPriority(),
+                new Migrations(new MigrationHost(
+                        host.database(),
+                        schema,
+                        host.migrationSources(),
+                        clock,
+                        host.random(),
+                        executor,
+                        host.lowPriority().getDataScheduler().createExecutor())),
                 ReadBudget.createDefault(executor),
                 new WorkingMemory(Runtime.getRuntime().maxMemory()),
                 new ResendGuard(
@@ -94,9 +105,10 @@ public final class RequestProcessor {
         return accessControl == null ? schema : CompletableFuture.allOf(schema, accessControl.refreshRoles());
     }
 
-    /** Retries the validations of constraints that a failure has interrupted. Call periodically. */
-    public void resumeValidations() {
+    /** Continues the validations of constraints, the builds and the sweep of indexes, and the migrations. Call every second. */
+    public void resumeBackgroundWork() {
         schemaCommands.resumeValidations();
+        environment.migrations().resumeCopies();
     }
 
     /** Records in the schema that the upgrade from release 0.4.0 is complete, if it is. Call periodically. */

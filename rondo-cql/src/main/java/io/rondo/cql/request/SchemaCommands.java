@@ -8,6 +8,7 @@ import io.rondo.cql.CqlException;
 import io.rondo.cql.StoredValue;
 import io.rondo.cql.auth.AccessControl;
 import io.rondo.cql.auth.Grant;
+import io.rondo.cql.ddl.MigrationEditor;
 import io.rondo.cql.ddl.SchemaDiff;
 import io.rondo.cql.ddl.SchemaEditor;
 import io.rondo.cql.plan.Result;
@@ -186,6 +187,12 @@ final class SchemaCommands {
                 throw denial;
             }
             Schema changed = editor.apply(statement);
+            if (accessControl != null
+                    && MigrationEditor.changesSource(current, changed)
+                    && !request.getSession().getIdentity(accessControl).isSuperuser()) {
+                throw CqlException.unauthorized(
+                        "Only a superuser can make the nodes connect to the source of a migration");
+            }
             warnings.clear();
             warnings.addAll(editor.getWarnings());
             return changed.withKeyChangeAfter(current, environment.clock().getLatestMicros() / 1000);
@@ -336,6 +343,7 @@ final class SchemaCommands {
                 environment.schema().getVersion() + 1,
                 environment.cluster().getLocalNode().hostId()));
         editor.setHasArchive(environment.cluster().hasArchive());
+        editor.setRanges(environment.cluster().getRanges());
         editor.setMetadataLossCount(environment.cluster().countMetadataLosses());
         return editor;
     }

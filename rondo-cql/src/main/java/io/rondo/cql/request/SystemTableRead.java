@@ -27,6 +27,9 @@ record SystemTableRead(Request request, Plan plan, Table table) {
         if (table.name().equals(IndexBuildRows.TABLE_NAME)) {
             return new Transition.Await<>(IndexBuildRows.fetchRows(environment), rows -> readRows(rows::stream));
         }
+        if (table.name().equals("migrations")) {
+            return new Transition.Await<>(environment.migrations().fetchRows(), rows -> readRows(rows::stream));
+        }
         return switch (table.keyspace()) {
             case SystemSchema.VIEWS_KEYSPACE ->
                 readRows(() -> ActivityRows.streamRows(

@@ -21,7 +21,7 @@ public record Index(String name, int id, int columnId, boolean isUnique, State s
         READY,
         /** The rows that were written before the index was created may lack their entries. */
         BUILDING,
-        /** A restore is writing rows without entries, so the build cannot start yet. */
+        /** A restore or a migration is writing rows without entries, so the build cannot start yet. */
         RESTORING
     }
 

@@ -48,6 +48,9 @@ public final class SchemaCodec implements StoredValue.Codec<Schema> {
     /** A bit above every default TTL. Set only at the feature level of release 0.7.0. */
     private static final int HAS_CHANGE_FEED = 1 << 30;
 
+    /** A bit above every column ID. The migration follows the comment. Set only at the feature level of release 0.7.0. */
+    private static final int HAS_MIGRATION = 1 << 30;
+
     /** Whether {@code value} is the schema of a cluster whose restore is writing rows. Its replicas may differ until that ends. */
     public static boolean isRestoringRows(Register.Value value) {
         return value.version() == RestoreCommand.SCHEMA_VERSION
@@ -238,9 +241,12 @@ public final class SchemaCodec implements StoredValue.Codec<Schema> {
                 .writeList(
                         table.columns(),
                         (target, each) -> writeColumn(each, table.getConstraints(each), table.findIndex(each), target))
-                .writeVarint(table.nextColumnId())
+                .writeVarint(table.nextColumnId() | (table.migration() == null ? 0 : HAS_MIGRATION))
                 .writeVarint(table.defaultTtlSeconds() | (table.hasChangeFeed() ? HAS_CHANGE_FEED : 0));
         writer.writeString(table.comment());
+        if (table.migration() != null) {
+            table.migration().write(writer);
+        }
     }
 
     private static Table readTable(ByteReader reader, String keyspace) {
@@ -249,19 +255,20 @@ public final class SchemaCodec implements StoredValue.Codec<Schema> {
         String name = reader.readString();
         int id = reader.readVarint();
         List<Column> columns = reader.readList(input -> readColumn(input, keyspace, constraints, indexes));
-        int nextColumnId = reader.readVarint();
+        int nextIdAndFlag = reader.readVarint();
         int ttlAndFlag = reader.readVarint();
         return new Table(
                 keyspace,
                 name,
                 id,
                 columns,
-                nextColumnId,
+                nextIdAndFlag & ~HAS_MIGRATION,
                 ttlAndFlag & ~HAS_CHANGE_FEED,
                 reader.readString(),
                 constraints,
                 indexes,
-                (ttlAndFlag & HAS_CHANGE_FEED) != 0);
+                (ttlAndFlag & HAS_CHANGE_FEED) != 0,
+                (nextIdAndFlag & HAS_MIGRATION) == 0 ? null : Migration.read(reader));
     }
 
     private static void writeColumn(

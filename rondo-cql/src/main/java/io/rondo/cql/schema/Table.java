@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param constraints by column ID, and for one column the validated one first
  * @param indexes by column ID, and at most one for each column
  * @param hasChangeFeed the option {@code cdc}
+ * @param migration null unless the first rows of the table come from another cluster
  */
 public record Table(
         String keyspace,
@@ -31,7 +32,8 @@ public record Table(
         String comment,
         List<Constraint> constraints,
         List<Index> indexes,
-        boolean hasChangeFeed) {
+        boolean hasChangeFeed,
+        @Nullable Migration migration) {
     private static final Comparator<Column> COLUMN_ORDER = Comparator.comparing(Column::kind)
             .thenComparingInt(Column::position)
             .thenComparing(Column::name);
@@ -54,7 +56,7 @@ public record Table(
             int nextColumnId,
             int defaultTtlSeconds,
             String comment) {
-        this(keyspace, name, id, columns, nextColumnId, defaultTtlSeconds, comment, List.of(), List.of(), false);
+        this(keyspace, name, id, columns, nextColumnId, defaultTtlSeconds, comment, List.of(), List.of(), false, null);
     }
 
     public List<Column> getColumns(Column.Kind kind) {
@@ -116,7 +118,8 @@ public record Table(
                 comment,
                 newConstraints,
                 indexes,
-                hasChangeFeed);
+                hasChangeFeed,
+                migration);
     }
 
     public Table withOptions(int newDefaultTtlSeconds, String newComment) {
@@ -130,7 +133,8 @@ public record Table(
                 newComment,
                 constraints,
                 indexes,
-                hasChangeFeed);
+                hasChangeFeed,
+                migration);
     }
 
     public Table withIndexes(List<Index> newIndexes) {
@@ -144,12 +148,15 @@ public record Table(
                 comment,
                 constraints,
                 newIndexes,
-                hasChangeFeed);
+                hasChangeFeed,
+                migration);
     }
 
     /** This table without rows: it has the ID {@code firstId}, and its indexes have the following ones. */
     public Table withIdsFrom(int firstId) {
-        return withId(firstId).withEmptyIndexes(firstId + 1, Index.State.READY);
+        return withId(firstId)
+                .withMigration(migration == null ? null : migration.withCompletion())
+                .withEmptyIndexes(firstId + 1, Index.State.READY);
     }
 
     /** Gives the indexes new IDs from {@code firstId}, and therefore no entries. */
@@ -174,7 +181,8 @@ public record Table(
                 comment,
                 constraints,
                 indexes,
-                hasChangeFeed);
+                hasChangeFeed,
+                migration);
     }
 
     /** The table IDs under which the rows and the index entries of this table are stored. */
@@ -200,12 +208,42 @@ public record Table(
 
     public Table withChangeFeed(boolean isEnabled) {
         return new Table(
-                keyspace, name, id, columns, nextColumnId, defaultTtlSeconds, comment, constraints, indexes, isEnabled);
+                keyspace,
+                name,
+                id,
+                columns,
+                nextColumnId,
+                defaultTtlSeconds,
+                comment,
+                constraints,
+                indexes,
+                isEnabled,
+                migration);
+    }
+
+    public Table withMigration(@Nullable Migration newMigration) {
+        return new Table(
+                keyspace,
+                name,
+                id,
+                columns,
+                nextColumnId,
+                defaultTtlSeconds,
+                comment,
+                constraints,
+                indexes,
+                hasChangeFeed,
+                newMigration);
+    }
+
+    /** Whether some rows may still be only in the source of {@link #migration}. */
+    public boolean isMigrating() {
+        return migration != null && !migration.isComplete();
     }
 
     /** This table without what affects no result. */
     Table withoutCommentAndConstraints() {
-        return comment.isEmpty() && constraints.isEmpty() && indexes.isEmpty() && !hasChangeFeed
+        return comment.isEmpty() && constraints.isEmpty() && indexes.isEmpty() && !hasChangeFeed && migration == null
                 ? this
                 : new Table(keyspace, name, id, columns, nextColumnId, defaultTtlSeconds, "");
     }
@@ -225,7 +263,8 @@ public record Table(
                         .filter(constraint -> columnIds.contains(constraint.columnId()))
                         .toList(),
                 indexes,
-                hasChangeFeed);
+                hasChangeFeed,
+                migration);
     }
 
     @Override

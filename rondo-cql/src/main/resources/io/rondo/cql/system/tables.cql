@@ -99,6 +99,11 @@ CREATE TABLE system_views.index_builds (
     keyspace_name text, index_name text, indexed_rows bigint, percent int, table_name text,
     PRIMARY KEY (keyspace_name, index_name));
 
+CREATE TABLE system_views.migrations (
+    keyspace_name text, table_name text, estimated_rows bigint, has_read_source boolean, is_complete boolean,
+    last_error text, percent int, source text,
+    PRIMARY KEY (keyspace_name, table_name));
+
 CREATE TABLE system_views.queries (
     thread_id text PRIMARY KEY, client text, queued_micros bigint, running_micros bigint, table_names text, task text,
     username text);

@@ -31,7 +31,8 @@ public enum Failure {
     SLOW_UPLOAD("a large request did not arrive in time"),
     SLOW_SIZE_CHECK("the size of the rows of the request could not be read in time"),
     METADATA_CONTENTION("too many changes of the schema or the roles compete"),
-    PASSWORD_CHECKS("too many password checks are queued");
+    PASSWORD_CHECKS("too many password checks are queued"),
+    MIGRATION_SOURCE("its rows could not be copied from the source in time; see 'rondo migrate status'");
 
     private final String description;
 

@@ -46,6 +46,9 @@ public final class RestoredTables {
             throw new IllegalArgumentException("table " + existing + " exists; drop it, or choose another name");
         } else if (source == null) {
             throw new IllegalArgumentException("the archive has no table " + describeSource(request));
+        } else if (source.isMigrating()) {
+            throw new IllegalArgumentException(
+                    "the migration of table " + describeSource(request) + " was not complete");
         } else if (live.isRestoring()) {
             throw new IllegalArgumentException("a restore of the whole cluster is running or was interrupted");
         } else if (SystemSchema.isSystemKeyspace(request.newKeyspace())) {
@@ -62,7 +65,8 @@ public final class RestoredTables {
                 comment,
                 source.constraints().stream().filter(Constraint::isValidated).toList(),
                 List.of(),
-                false));
+                false,
+                null));
         Map<String, UserType> types = new HashMap<>(keyspace.types());
         table.columns().forEach(column -> addUserTypes(column.type(), types));
         Keyspace extended = new Keyspace(keyspace.name(), types, keyspace.tables());

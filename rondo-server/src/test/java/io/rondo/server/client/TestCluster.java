@@ -33,6 +33,7 @@ import io.rondo.protocol.row.Span;
 import io.rondo.server.loop.EventLoop;
 import io.rondo.server.loop.LoopRuntime;
 import io.rondo.server.loop.Sockets;
+import io.rondo.server.migration.CassandraReader;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -216,6 +217,7 @@ final class TestCluster implements AutoCloseable {
                     new Random(),
                     TaskScheduler.of(executor),
                     lowPriority,
+                    new CassandraReader(),
                     requiresLogin ? accessControl : null,
                     LoggerFactory.getLogger(TestCluster.class)::error));
             initializer = new ClientInitializer(LoopRuntime.SYSTEM, processor, limits, () -> joinProgress);

@@ -6,14 +6,17 @@ import com.sun.management.ThreadMXBean;
 import io.rondo.cql.command.CommandResult;
 import io.rondo.cql.command.Commands;
 import io.rondo.cql.index.IndexCommands;
+import io.rondo.cql.migration.ImportCommand;
 import io.rondo.cql.receipt.Receipts;
 import io.rondo.membership.message.ControlCodec;
 import io.rondo.protocol.backup.WriteBlocks;
 import io.rondo.protocol.bytes.ByteReader;
 import io.rondo.protocol.message.MessageCodec;
+import io.rondo.protocol.ring.Ranges;
 import java.lang.management.ManagementFactory;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -27,6 +30,7 @@ class DecoderFuzzTest {
     private static final int INPUT_COUNT = 10_000;
     private static final int INPUT_LENGTH = 256;
     private static final long MAX_ALLOCATED_BYTES = 8 << 20;
+    private static final byte IMPORT_TAG = new ImportCommand(1, new Ranges(2), 0, 0, true, List.of()).encode()[0];
     private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
 
     static Stream<Named<Consumer<byte[]>>> listDecoders() {
@@ -34,6 +38,7 @@ class DecoderFuzzTest {
                 Named.of("message", bytes -> MessageCodec.decode(new ByteReader(bytes))),
                 Named.of("control message", ControlCodec::decode),
                 Named.of("command", IndexCommands.extendDecoder(Receipts.extendDecoder(Commands::decode))::decode),
+                Named.of("import command", DecoderFuzzTest::decodeImport),
                 Named.of("command result", CommandResult::decode),
                 Named.of("block of writes", WriteBlocks::decode));
     }
@@ -55,6 +60,13 @@ class DecoderFuzzTest {
             }
         }
         assertThat(decodedCount).as("inputs that decode").isPositive();
+    }
+
+    /** Few random inputs would start with the tag of the command. */
+    private static void decodeImport(byte[] input) {
+        byte[] encoded = input.clone();
+        encoded[0] = IMPORT_TAG;
+        ImportCommand.extendDecoder(Commands::decode).decode(encoded);
     }
 
     /** Returns whether {@code input} is valid. */

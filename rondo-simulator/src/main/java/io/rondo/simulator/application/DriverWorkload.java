@@ -67,13 +67,13 @@ public final class DriverWorkload {
     private final List<DriverRequest> requests = new ArrayList<>();
     private final Residues residues = new Residues(requests);
     private final SimulatedServers servers;
-    private final @Nullable IndexWorkload indexes;
+    private final @Nullable FeatureWorkload featureWorkload;
     private final int partitionCount;
     private int unfinishedCount;
     private boolean hasTruncatingThread;
 
     /** Call before any process starts. */
-    public DriverWorkload(Cluster cluster, MembershipRing ring, boolean hasIndexes) {
+    public DriverWorkload(Cluster cluster, MembershipRing ring, Feature feature) {
         this.cluster = cluster;
         environment = cluster.getEnvironment();
         random = environment.random().split();
@@ -89,7 +89,12 @@ public final class DriverWorkload {
             sessions.add(new DriverSession(cluster, servers, number, options, faults::onWrite));
             environment.trace().log(sessions.getLast(), "has", options);
         }
-        indexes = hasIndexes ? new IndexWorkload(cluster, sessions, operatorSession) : null;
+        featureWorkload = switch (feature) {
+            case NONE -> null;
+            case INDEXES -> new IndexWorkload(new FeatureClients(cluster, sessions, operatorSession));
+            case MIGRATION ->
+                new MigrationWorkload(new FeatureClients(cluster, sessions, operatorSession), servers.getSource());
+        };
     }
 
     /** Draws a cluster with the timeouts and limits of production, so that nothing but a fault can fail a request. */
@@ -98,9 +103,11 @@ public final class DriverWorkload {
         return drawn.withTokensAndSettings(CqlWorkload.getTokens(drawn.ranges()), Settings.createDefault());
     }
 
-    public static Stream<Enum<?>> getRequiredEvents(boolean hasIndexes) {
-        if (hasIndexes) {
-            return Stream.of(IndexWorkload.IndexEvent.values());
+    public static Stream<Enum<?>> getRequiredEvents(Feature feature) {
+        if (feature != Feature.NONE) {
+            return feature == Feature.INDEXES
+                    ? Stream.of(IndexWorkload.IndexEvent.values())
+                    : Stream.of(MigrationWorkload.MigrationEvent.values());
         }
         return Stream.of(DriverEvent.values(), SentCopy.Cause.values(), ConnectionFaults.Kind.values())
                 .flatMap(Stream::of);
@@ -115,11 +122,13 @@ public final class DriverWorkload {
         operatorSession.keepConnected();
         sessions.forEach(DriverSession::keepConnected);
         environment.queue().runFor(SETTLING_MICROS);
-        defineSchema(SCHEMA);
-        if (indexes != null) {
-            defineSchema(IndexWorkload.SCHEMA);
-            indexes.insertItems();
-            resumeBuildsPeriodically();
+        for (String definition : SCHEMA) {
+            execute(operatorSession, Call.ofText(definition), _ -> {});
+            awaitRequests();
+        }
+        if (featureWorkload != null) {
+            featureWorkload.prepareTables();
+            resumeWorkPeriodically();
         }
         long durationMicros = environment.parameters().getRoundMicros() * random.nextLogUniform(30, 500);
         startThreads(requestCount, durationMicros);
@@ -137,8 +146,8 @@ public final class DriverWorkload {
     public void start(int requestCount, long durationMicros) {
         faults.start();
         startThreads(requestCount, durationMicros);
-        if (indexes != null) {
-            indexes.start(requestCount / 2, durationMicros);
+        if (featureWorkload != null) {
+            featureWorkload.start(requestCount / 2, durationMicros);
         }
     }
 
@@ -146,8 +155,8 @@ public final class DriverWorkload {
     public void checkHealedCluster() {
         faults.stopAndAwaitFrames();
         awaitRequests();
-        if (indexes != null) {
-            indexes.checkHealedCluster();
+        if (featureWorkload != null) {
+            featureWorkload.checkHealedCluster();
         }
         Invariant.SINGLE_CALLBACK.require(
                 waitUntil(() -> sessions.stream().noneMatch(DriverSession::hasUnansweredFrames)),
@@ -197,19 +206,12 @@ public final class DriverWorkload {
         });
     }
 
-    private void defineSchema(List<String> definitions) {
-        for (String definition : definitions) {
-            execute(operatorSession, Call.ofText(definition), _ -> {});
-            awaitRequests();
-        }
-    }
-
-    private void resumeBuildsPeriodically() {
+    private void resumeWorkPeriodically() {
         cluster.getMachines().stream()
                 .map(servers::findListening)
                 .filter(Objects::nonNull)
-                .forEach(SimulatedServer::resumeBuilds);
-        environment.queue().schedule(SETTLING_MICROS, this::resumeBuildsPeriodically);
+                .forEach(SimulatedServer::resumeBackgroundWork);
+        environment.queue().schedule(SETTLING_MICROS, this::resumeWorkPeriodically);
     }
 
     private void startThreads(int requestCount, long durationMicros) {

@@ -53,6 +53,8 @@ public enum Invariant {
     CAS_RESULT,
     /** A query by index returns exactly the rows that have its value, and no unique value has two rows. */
     INDEX,
+    /** A table has each row of its source until a client changes it, and no import undoes that. */
+    MIGRATION,
     /** Without a fault, no valid request of a driver fails. */
     NO_ERROR_WITHOUT_FAULT,
     /** A cell is present until its TTL has passed, disappears soon afterwards, and never returns. */

@@ -5,6 +5,7 @@ import io.rondo.cql.command.Commands;
 import io.rondo.cql.command.RequestId;
 import io.rondo.cql.horizon.Horizon;
 import io.rondo.cql.index.IndexCommands;
+import io.rondo.cql.migration.ImportCommand;
 import io.rondo.cql.reclaim.LocalExpiry;
 import io.rondo.cql.reclaim.RowRewriter;
 import io.rondo.cql.schema.Schema;
@@ -83,7 +84,8 @@ public final class CqlWorkload {
     public static Command decodeCommand(byte[] encoded) {
         return encoded[0] == 0
                 ? TestCommand.decode(encoded)
-                : IndexCommands.extendDecoder(Commands::decode).decode(encoded);
+                : ImportCommand.extendDecoder(IndexCommands.extendDecoder(Commands::decode))
+                        .decode(encoded);
     }
 
     public int getStatementCount() {

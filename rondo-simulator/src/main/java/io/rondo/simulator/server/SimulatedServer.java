@@ -29,7 +29,7 @@ public final class SimulatedServer {
     private final RequestProcessor processor;
     private boolean hasMetadata;
 
-    SimulatedServer(MembershipNode node) {
+    SimulatedServer(MembershipNode node, SimulatedSource source) {
         process = node.getProcess();
         Environment environment = process.getCluster().getEnvironment();
         random = environment.random().split();
@@ -47,6 +47,7 @@ public final class SimulatedServer {
                 random,
                 threads,
                 LowPriorityService.createOnExecutor(threads, () -> 1000 * process.getMonotonicMicros()),
+                source.createReader(process),
                 null,
                 this::reportDefect));
         node.setResponseStatusSource(processor::fetchResponseStatus);
@@ -68,9 +69,9 @@ public final class SimulatedServer {
                 process, loops.getLoop(random.nextInt(process.getLoops().size())), initializer, clientHost, listener);
     }
 
-    /** Continues interrupted builds of indexes, as a node does every second. */
-    public void resumeBuilds() {
-        process.schedule(0, processor::resumeValidations);
+    /** A node does this every second. */
+    public void resumeBackgroundWork() {
+        process.schedule(0, processor::resumeBackgroundWork);
     }
 
     /** Closes each connection once its requests are answered, as a node does when it sheds its clients. */

@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 public final class SimulatedServers {
     private final Map<Machine, SimulatedServer> servers = new HashMap<>();
 
+    private final SimulatedSource source = new SimulatedSource();
+
     /** Call before any process starts. */
     public SimulatedServers(MembershipRing ring) {
         ring.setStartListener(node -> {
@@ -23,6 +25,10 @@ public final class SimulatedServers {
             schema.addListener(value -> machine.raiseSchemaFence(SchemaCodec.readFenceVersion(value)));
             startWhenServing(node);
         });
+    }
+
+    public SimulatedSource getSource() {
+        return source;
     }
 
     /** Null unless the client port of {@code machine} is open. */
@@ -34,7 +40,7 @@ public final class SimulatedServers {
     private void startWhenServing(MembershipNode node) {
         NodeProcess process = node.getProcess();
         if (process.isServing()) {
-            servers.put(process.getMachine(), new SimulatedServer(node));
+            servers.put(process.getMachine(), new SimulatedServer(node, source));
         } else {
             process.schedule(
                     5 * process.getCluster().getEnvironment().parameters().getRoundMicros(),

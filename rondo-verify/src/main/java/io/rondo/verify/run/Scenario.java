@@ -158,6 +158,7 @@ public record Scenario(
                     6,
                     List.of(WorkloadType.LASTING_DROP),
                     List.of(List.of(ProcessFaults::stopZoneAndNode))),
+            createFixed("migrate", 3, List.of(WorkloadType.MIGRATION), List.of(PROCESS, NETWORK)),
             createFixed("archive", 3, TRADES, List.of(PROCESS, NETWORK, MINORITY_CLOCKS, STORE_AND_SCHEMA)),
             new Scenario(
                     "archive-ring",

@@ -69,7 +69,7 @@ final class IndexWorkload implements Workload {
                 .limit(KIND_COUNT)
                 .toList();
         for (long partition : keyspace.allocateIds(FILLER_PARTITION_COUNT)) {
-            keyspace.executeBatch(keyspace.allocateIds(FILLERS_PER_PARTITION).stream()
+            keyspace.executeAll(keyspace.allocateIds(FILLERS_PER_PARTITION).stream()
                     .map(item -> insert.bind()
                             .setLong("buyer", partition)
                             .setLong("item", item)

@@ -3,14 +3,13 @@ package io.rondo.verify.workload;
 import static java.util.Objects.requireNonNull;
 
 import com.datastax.oss.driver.api.core.CqlSession;
-import com.datastax.oss.driver.api.core.cql.BatchStatement;
-import com.datastax.oss.driver.api.core.cql.BatchType;
 import com.datastax.oss.driver.api.core.cql.BoundStatement;
 import com.datastax.oss.driver.api.core.cql.PreparedStatement;
 import com.datastax.oss.driver.api.core.cql.SimpleStatement;
 import com.datastax.oss.driver.api.core.metadata.Node;
 import com.datastax.oss.driver.api.core.metadata.TokenMap;
 import com.datastax.oss.driver.api.core.type.codec.TypeCodecs;
+import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
@@ -21,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The keyspace of one run. Every table has the partition key {@code id bigint}. */
@@ -78,8 +78,29 @@ public final class Keyspace {
 
     /** Creates {@code table}, unless another workload has. */
     void createTable(String table, String columns) {
+        createTable(table, columns, "");
+    }
+
+    /** Creates {@code table} as a migration of the equal one of {@code source}, which is in the same cluster. */
+    void migrateTable(String table, String columns, Keyspace source, int rowsPerSecond) {
+        String hosts = session.getMetadata().getNodes().values().stream()
+                .map(node -> ((InetSocketAddress) node.getEndPoint().resolve()).getHostString())
+                .collect(Collectors.joining(","));
+        createTable(
+                table,
+                columns,
+                " WITH migration = {'source': '%s', 'keyspace': '%s', 'rows_per_second': %d}"
+                        .formatted(hosts, source.name, rowsPerSecond));
+    }
+
+    /** Creates a keyspace for the source of a migration. */
+    Keyspace createSource() {
+        return new Keyspace(session, name + "_source");
+    }
+
+    private void createTable(String table, String columns, String options) {
         if (!statusByTable.containsKey(table)) {
-            session.execute(createStatement("CREATE TABLE $." + table + " (id bigint, " + columns + ")"));
+            session.execute(createStatement("CREATE TABLE $." + table + " (id bigint, " + columns + ")" + options));
             statusByTable.put(
                     table, prepareStatement("SELECT transaction_status(?) FROM $." + table + " WHERE id = ?"));
         }
@@ -91,9 +112,12 @@ public final class Keyspace {
     }
 
     /** Runs {@code statements} outside the recorded history. */
-    void executeBatch(List<BoundStatement> statements) {
-        session.execute(
-                BatchStatement.newInstance(BatchType.LOGGED).addAll(statements).setTimeout(SETUP_TIMEOUT));
+    void executeAll(List<BoundStatement> statements) {
+        statements.stream()
+                .map(statement -> session.executeAsync(statement.setTimeout(SETUP_TIMEOUT))
+                        .toCompletableFuture())
+                .toList()
+                .forEach(CompletableFuture::join);
     }
 
     /** Prepares {@code cql}, in which {@code $} stands for the keyspace. */

@@ -19,6 +19,14 @@ import java.util.stream.Stream;
 final class TradeWorkload implements Workload {
     private static final int GROUP_COUNT = 4;
     private static final int GROUP_SIZE = 4;
+
+    /** In a migration, the groups come into use one after another, so that their first requests meet the faults. */
+    private static final int MIGRATED_GROUP_COUNT = 200;
+
+    private static final int STEPS_PER_NEW_GROUP = 30;
+    private static final int MIGRATED_ROWS_PER_SECOND = 16;
+    private static final Map<String, String> COLUMNS_BY_TABLE = Map.of(
+            "wallets", "coins bigint, PRIMARY KEY (id)", "inventory", "item bigint, kind text, PRIMARY KEY (id, item)");
     private static final long INITIAL_COINS = 100;
     private static final long MAX_PRICE = 60;
 
@@ -43,15 +51,28 @@ final class TradeWorkload implements Workload {
     private final List<Group> groups;
     private final Map<Long, Long> seenOwners = new ConcurrentHashMap<>();
 
-    TradeWorkload(Keyspace keyspace) {
+    private int stepCount;
+
+    /** @param isMigrated whether the players start in another keyspace, from which the tables are copied during the load */
+    TradeWorkload(Keyspace keyspace, boolean isMigrated) {
         this.keyspace = keyspace;
-        keyspace.createTable("wallets", "coins bigint, PRIMARY KEY (id)");
-        keyspace.createTable("inventory", "item bigint, kind text, PRIMARY KEY (id, item)");
-        insertPlayer = keyspace.prepareStatement("""
+        groups = Stream.generate(() -> new Group(keyspace.allocateIds(GROUP_SIZE)))
+                .limit(isMigrated ? MIGRATED_GROUP_COUNT : GROUP_COUNT)
+                .toList();
+        Keyspace source = isMigrated ? keyspace.createSource() : keyspace;
+        COLUMNS_BY_TABLE.forEach(source::createTable);
+        insertPlayer = source.prepareStatement("""
                 BEGIN BATCH
                   INSERT INTO $.wallets (id, coins) VALUES (?, ?);
                   INSERT INTO $.inventory (id, item, kind) VALUES (?, ?, 'sword');
                 APPLY BATCH""");
+        if (isMigrated) {
+            // The source must be complete before its migration. The recorded set-up then writes the same rows again.
+            groups.forEach(group -> source.executeAll(
+                    group.players().stream().map(this::bindInsert).toList()));
+            COLUMNS_BY_TABLE.forEach(
+                    (table, columns) -> keyspace.migrateTable(table, columns, source, MIGRATED_ROWS_PER_SECOND));
+        }
         trade = keyspace.prepareStatement("""
                 BEGIN BATCH
                   DELETE FROM $.inventory WHERE id = :seller AND item = :item IF kind = 'sword';
@@ -63,9 +84,10 @@ final class TradeWorkload implements Workload {
         selectWallets = keyspace.prepareStatement("SELECT id, coins FROM $.wallets WHERE id IN (?, ?, ?, ?)");
         selectInventory = keyspace.prepareStatement("SELECT id, item FROM $.inventory WHERE id = ?");
         selectInventories = keyspace.prepareStatement("SELECT id, item FROM $.inventory WHERE id IN (?, ?, ?, ?)");
-        groups = Stream.generate(() -> new Group(keyspace.allocateIds(GROUP_SIZE)))
-                .limit(GROUP_COUNT)
-                .toList();
+    }
+
+    private BoundStatement bindInsert(long player) {
+        return insertPlayer.bind(player, INITIAL_COINS, player, player);
     }
 
     @Override
@@ -78,7 +100,7 @@ final class TradeWorkload implements Workload {
                         List.of(player),
                         Map.of(),
                         Map.of(group.getCoinKey(player), INITIAL_COINS, getItemKey(player, player), 1L),
-                        insertPlayer.bind(player, INITIAL_COINS, player, player),
+                        bindInsert(player),
                         _ -> Answer.createWrite(true, Map.of())));
             }
         }
@@ -87,7 +109,8 @@ final class TradeWorkload implements Workload {
 
     @Override
     public List<Call> createCalls(RandomGenerator random) {
-        Group group = groups.get(random.nextInt(GROUP_COUNT));
+        int usedCount = Math.min(groups.size(), GROUP_COUNT + stepCount++ / STEPS_PER_NEW_GROUP);
+        Group group = groups.get(random.nextInt(usedCount));
         long player = group.players().get(random.nextInt(GROUP_SIZE));
         return switch (random.nextInt(6)) {
             case 0 -> List.of(createWalletRead(group, List.of(player)), createInventoryRead(group, List.of(player)));

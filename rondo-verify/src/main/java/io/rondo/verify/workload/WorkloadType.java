@@ -18,6 +18,8 @@ public enum WorkloadType {
     /** As {@link #TRANSACTION}, and accepts the results of release 0.6.0, which have no column {@code [applied]}. */
     TRANSACTION_IN_UPGRADE,
     TRADE,
+    /** Trades in tables that are being migrated. It excludes {@link #TRADE}. */
+    MIGRATION,
     LEDGER,
     DROP,
     /** One drop that begins before the first fault. No anchor protects a row from its first purchases. */
@@ -35,7 +37,7 @@ public enum WorkloadType {
             case LARGE_EXPIRY -> new ExpiryWorkload(keyspace, Duration.ofSeconds(4), 50_000);
             case LONG_EXPIRY -> new ExpiryWorkload(keyspace, Duration.ofDays(1), 0);
             case TRANSACTION, TRANSACTION_IN_UPGRADE -> new TransactionWorkload(keyspace, this == TRANSACTION);
-            case TRADE -> new TradeWorkload(keyspace);
+            case TRADE, MIGRATION -> new TradeWorkload(keyspace, this == MIGRATION);
             case LEDGER -> new LedgerWorkload(keyspace);
             case DROP, LASTING_DROP -> new DropWorkload(keyspace, this == LASTING_DROP);
             case INDEX -> new IndexWorkload(keyspace);

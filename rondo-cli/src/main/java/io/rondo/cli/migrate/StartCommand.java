@@ -1,0 +1,218 @@
+package io.rondo.cli.migrate;
+
+import static io.rondo.cql.syntax.Identifiers.quoteName;
+import static java.util.Objects.requireNonNullElse;
+
+import com.datastax.oss.driver.api.core.CqlSession;
+import com.datastax.oss.driver.api.core.DriverException;
+import com.datastax.oss.driver.api.core.cql.Row;
+import io.rondo.cli.CommandException;
+import io.rondo.cli.Poller;
+import io.rondo.cql.ddl.MigrationEditor;
+import io.rondo.cql.syntax.Identifiers;
+import io.rondo.cql.syntax.SchemaStatement;
+import io.rondo.cql.type.UserType;
+import io.rondo.server.format.Json;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+@Command(
+        name = "start",
+        description =
+                "Create the keyspace, and return once the application can use it. The nodes copy each partition at its first use, and the"
+                        + " others in the background. Cassandra must take no further write to the keyspace. Repeat the command if it is interrupted.")
+final class StartCommand implements Callable<Integer> {
+    private static final int MAX_CONTACT_POINTS = 5;
+    private static final Duration CONNECTION_TIMEOUT = Duration.ofSeconds(60);
+
+    private record Summary(boolean isStarted, List<String> tables, List<String> indexes) {}
+
+    @Spec
+    private CommandSpec spec;
+
+    @Mixin
+    private MigrateOptions options;
+
+    @Option(
+            names = "--check",
+            description = "Only report what prevents the migration. The application may keep running.")
+    private boolean onlyChecks;
+
+    @Option(
+            names = "--skip",
+            split = ",",
+            paramLabel = "NAME",
+            description = "Leave out these tables, indexes, views or functions.")
+    private @Nullable Set<String> skippedNames;
+
+    @Option(
+            names = "--rows-per-second",
+            paramLabel = "N",
+            description = "Limit the background copy of each node; 0 for no limit.")
+    private int maxRowsPerSecond;
+
+    @Option(names = "--no-write-check", description = "Do not test whether Cassandra still takes writes.")
+    private boolean skipsWriteCheck;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        if (maxRowsPerSecond < 0 || maxRowsPerSecond >= 1_000_000_000) {
+            throw new CommandException("--rows-per-second must be from 0 to 999999999");
+        }
+        try (CqlSession source = options.connectToSource();
+                CqlSession rondo = options.connectToRondo()) {
+            SourceSchema schema = new SourceSchema(
+                    source,
+                    options.getSourceKeyspace(),
+                    options.getKeyspace(),
+                    requireNonNullElse(skippedNames, Set.of()));
+            String option = formatOption(source);
+            Set<String> startedTables = checkTarget(rondo, schema);
+            Summary summary = new Summary(!onlyChecks, listNames(schema, "table"), listNames(schema, "index"));
+            if (!onlyChecks) {
+                if (!skipsWriteCheck) {
+                    WriteCheck.waitUntilQuiet(
+                            source,
+                            options.getSourceKeyspace(),
+                            Set.copyOf(summary.tables()),
+                            spec.commandLine().getErr());
+                }
+                createObjects(rondo, schema, option, startedTables);
+                Poller.waitUntil(
+                        () -> findUnconnectedNode(rondo),
+                        CONNECTION_TIMEOUT,
+                        spec.commandLine().getErr());
+            }
+            printSummary(summary);
+        } catch (DriverException e) {
+            throw new CommandException(String.valueOf(e.getMessage()), e);
+        }
+        return ExitCode.OK;
+    }
+
+    /** Throws unless the migration can start or continue. Returns the tables that an earlier run has created. */
+    private Set<String> checkTarget(CqlSession rondo, SourceSchema schema) {
+        String keyspace = options.getKeyspace();
+        MigrationStatus status = MigrationStatus.fetch(rondo, keyspace);
+        Set<String> startedTables =
+                status.tables().stream().map(MigrationStatus.TableStatus::table).collect(Collectors.toSet());
+        List<String> problems = new ArrayList<>(schema.getProblems());
+        for (Row row : rondo.execute(MigrateOptions.createStatement(
+                "SELECT table_name FROM system_schema.tables WHERE keyspace_name = ?", keyspace))) {
+            if (schema.getKeyspace().tables().containsKey(row.getString(0))
+                    && !startedTables.contains(row.getString(0))) {
+                problems.add("table " + row.getString(0) + " already exists in Rondo");
+            }
+        }
+        for (Row row : rondo.execute(MigrateOptions.createStatement(
+                "SELECT type_name, field_names, field_types FROM system_schema.types WHERE keyspace_name = ?",
+                keyspace))) {
+            UserType type = schema.getKeyspace().types().get(row.getString(0));
+            if (type != null
+                    && !(type.fieldNames().equals(row.getList(1, String.class))
+                            && type.fieldTypes().stream()
+                                    .map(String::valueOf)
+                                    .toList()
+                                    .equals(row.getList(2, String.class)))) {
+                problems.add("type " + type.name() + " exists in Rondo with other fields");
+            }
+        }
+        if (problems.isEmpty() && schema.listTables().isEmpty()) {
+            problems.add("the keyspace has no table");
+        } else if (problems.isEmpty()
+                && status.isComplete()
+                && startedTables.containsAll(schema.getKeyspace().tables().keySet())) {
+            problems.add(
+                    "the keyspace has already been migrated, and lacks whatever Cassandra has taken since; to copy it again, drop it in Rondo");
+        }
+        if (!problems.isEmpty()) {
+            throw new CommandException("nothing was changed, because:\n  " + String.join("\n  ", problems)
+                    + (schema.getProblems().isEmpty() ? "" : "\nLeave out an object with --skip NAME."));
+        }
+        return startedTables;
+    }
+
+    private void createObjects(CqlSession rondo, SourceSchema schema, String option, Set<String> startedTables) {
+        String keyspace = quoteName(options.getKeyspace());
+        List<String> statements = new ArrayList<>();
+        statements.add("CREATE KEYSPACE IF NOT EXISTS " + keyspace
+                + " WITH replication = {'class': 'NetworkTopologyStrategy'}");
+        for (SourceSchema.Definition definition : schema.getDefinitions()) {
+            if (!(definition.statement() instanceof SchemaStatement.CreateTable table)) {
+                statements.add(
+                        definition.cql().replaceFirst("^CREATE (TYPE|(CUSTOM |UNIQUE )?INDEX) ", "$0IF NOT EXISTS "));
+            } else if (startedTables.contains(definition.name())) {
+                statements.add("ALTER TABLE " + keyspace + "." + quoteName(definition.name()) + " WITH " + option);
+            } else {
+                statements.add(definition.cql()
+                        + (table.options().isEmpty() && table.clusteringOrder().isEmpty() ? " WITH " : " AND ")
+                        + option);
+            }
+        }
+        statements.forEach(statement -> rondo.execute(MigrateOptions.createStatement(statement)));
+    }
+
+    /** It names further nodes of the source, so that a Rondo node can connect while one of them is down. */
+    private String formatOption(CqlSession source) {
+        String hosts = Stream.concat(
+                        Stream.of(options.getSource().hosts()),
+                        MigrateOptions.listConnectedNodes(source).stream().map(MigrateOptions::formatAddress))
+                .limit(MAX_CONTACT_POINTS)
+                .collect(Collectors.joining(","));
+        return "%s = {'source': %s, 'driver_config': %s, 'keyspace': %s, 'consistency': '%s', 'rows_per_second': %d}"
+                .formatted(
+                        MigrationEditor.OPTION_NAME,
+                        Identifiers.quoteString(hosts),
+                        Identifiers.quoteString(options.getSource().driverConfigPath()),
+                        Identifiers.quoteString(options.getSourceKeyspace()),
+                        options.getConsistency(),
+                        maxRowsPerSecond);
+    }
+
+    private Optional<String> findUnconnectedNode(CqlSession rondo) {
+        MigrationStatus status = MigrationStatus.fetch(rondo, options.getKeyspace());
+        return status.isSourceRead()
+                ? Optional.empty()
+                : Optional.of("the tables exist, but some node has not read the source yet: " + status.formatSummary());
+    }
+
+    private void printSummary(Summary summary) {
+        PrintWriter output = spec.commandLine().getOut();
+        if (options.isJson()) {
+            output.println(Json.format(summary));
+            return;
+        }
+        output.printf(
+                summary.isStarted()
+                        ? "Keyspace %s takes requests on %d tables. Keep Cassandra running and unchanged until 'rondo migrate status' shows them as complete.%n"
+                        : "Keyspace %s can be migrated, with %d tables.%n",
+                options.getKeyspace(),
+                summary.tables().size());
+        if (!summary.indexes().isEmpty()) {
+            output.println("These indexes answer no query until their table is complete and they are built: "
+                    + String.join(", ", summary.indexes()));
+        }
+    }
+
+    private static List<String> listNames(SourceSchema schema, String kind) {
+        return schema.getDefinitions().stream()
+                .filter(definition -> definition.kind().equals(kind))
+                .map(SourceSchema.Definition::name)
+                .toList();
+    }
+}

@@ -1,0 +1,23 @@
+package io.rondo.cql.migration;
+
+import io.rondo.cql.StoredValue;
+import io.rondo.cql.TaskScheduler;
+import io.rondo.cql.schema.Schema;
+import io.rondo.protocol.api.Database;
+import io.rondo.protocol.host.Clock;
+import java.util.concurrent.Executor;
+import java.util.random.RandomGenerator;
+
+/**
+ * What migrations need from their node. Every component is thread-safe.
+ *
+ * @param backgroundExecutor has low priority
+ */
+public record MigrationHost(
+        Database database,
+        StoredValue<Schema> schema,
+        SourceReader sources,
+        Clock clock,
+        RandomGenerator random,
+        TaskScheduler scheduler,
+        Executor backgroundExecutor) {}

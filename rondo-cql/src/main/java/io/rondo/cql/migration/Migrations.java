@@ -1,0 +1,187 @@
+package io.rondo.cql.migration;
+
+import static java.util.Objects.requireNonNull;
+
+import io.rondo.cql.StoredValue;
+import io.rondo.cql.ddl.MigrationEditor;
+import io.rondo.cql.schema.Migration;
+import io.rondo.cql.schema.Schema;
+import io.rondo.cql.schema.Table;
+import io.rondo.protocol.row.Span;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.Semaphore;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** This node's part in the migrations of all tables. Thread-safe and non-blocking. */
+public final class Migrations {
+    /** The background copies that a node runs at a time. */
+    static final int WORKER_COUNT = 8;
+
+    /** The progress of a table is estimated from so many segments. */
+    private static final int MAX_SAMPLE_COUNT = 128;
+
+    private final MigrationHost host;
+    private final CopyPacer pacer;
+    private final Map<Integer, BackgroundCopy> copiesByTableId = new ConcurrentSkipListMap<>();
+    private final Semaphore workers = new Semaphore(WORKER_COUNT);
+    private volatile long examinedVersion;
+
+    public Migrations(MigrationHost host) {
+        this.host = host;
+        pacer = new CopyPacer(host);
+    }
+
+    /** Copies what a request needs of {@code tables} before it uses {@code spans} or their tokens. */
+    public CompletableFuture<?> awaitTokens(List<Table> tables, List<Span> spans) {
+        List<CompletableFuture<?>> waits = new ArrayList<>();
+        for (Table table : tables) {
+            TableCopy copy = getCopy(table).getTableCopy();
+            spans.forEach(span -> copy.addWaits(
+                    Math.max(span.getFirstToken(), Long.MIN_VALUE + 1),
+                    Math.max(span.getLastToken(), Long.MIN_VALUE + 1),
+                    waits));
+        }
+        return CompletableFuture.allOf(waits.toArray(CompletableFuture<?>[]::new));
+    }
+
+    /** Starts the background copies, continues them after a failure, and records their completion. Call it every second. */
+    public void resumeCopies() {
+        if (!copiesByTableId.isEmpty() || host.schema().getVersion() != examinedVersion) {
+            host.scheduler().execute(this::followSchema);
+        }
+    }
+
+    /** The rows of {@code system_views.migrations}. */
+    public CompletableFuture<List<Map<String, Object>>> fetchRows() {
+        List<Map<String, Object>> rows = new ArrayList<>();
+        CompletableFuture<?> sequence = CompletableFuture.completedFuture(true);
+        for (Table table : host.schema()
+                .getSnapshot()
+                .value()
+                .getTables()
+                .filter(each -> each.migration() != null)
+                .toList()) {
+            sequence = sequence.thenCompose(_ -> describeMigration(table)).thenAccept(rows::add);
+        }
+        return sequence.thenApply(_ -> rows);
+    }
+
+    private BackgroundCopy getCopy(Table table) {
+        return copiesByTableId.computeIfAbsent(
+                table.id(), _ -> new BackgroundCopy(host, new TableCopy(host, pacer, table)));
+    }
+
+    /** During a restore, the progress of a segment can be absent or ahead of its rows. */
+    private void followSchema() {
+        StoredValue.Snapshot<Schema> schema = host.schema().getSnapshot();
+        examinedVersion = schema.version();
+        List<Table> tables = schema.value()
+                .getTables()
+                .filter(table -> table.isMigrating() && !schema.value().isRestoring())
+                .toList();
+        copiesByTableId.keySet().retainAll(tables.stream().map(Table::id).collect(Collectors.toSet()));
+        host.sources()
+                .retainConnections(tables.stream()
+                        .map(table -> requireNonNull(table.migration()).source())
+                        .collect(Collectors.toSet()));
+        tables.forEach(table -> getCopy(table).getTableCopy().setTable(table));
+        Set<Integer> completeIds = tables.stream()
+                .filter(table -> getCopy(table).isComplete())
+                .map(Table::id)
+                .collect(Collectors.toSet());
+        if (!completeIds.isEmpty()) {
+            var _ = host.schema().update(current -> finishMigrations(current, completeIds));
+        }
+        for (int count = workers.drainPermits(); count > 0; count--) {
+            runWorker();
+        }
+    }
+
+    /** The progress stays stored, so a late import or a node with the older schema needs no fence. */
+    private static Schema finishMigrations(Schema schema, Set<Integer> tableIds) {
+        Schema edited = schema;
+        for (Table table : schema.getTables()
+                .filter(each -> each.isMigrating() && tableIds.contains(each.id()))
+                .toList()) {
+            edited = edited.withKeyspace(requireNonNull(edited.keyspaces().get(table.keyspace()))
+                    .withTable(MigrationEditor.finishMigration(table)));
+        }
+        return edited;
+    }
+
+    /** Each step takes a random table, so that small tables finish early. After a failure, the worker rests until {@link #resumeCopies}. */
+    private void runWorker() {
+        List<BackgroundCopy> copies = new ArrayList<>(copiesByTableId.values());
+        Collections.shuffle(copies, host.random());
+        for (BackgroundCopy copy : copies) {
+            CompletableFuture<?> step = copy.tryStartStep();
+            if (step != null) {
+                var _ = step.thenRunAsync(this::runWorker, host.scheduler()).exceptionally(_ -> {
+                    workers.release();
+                    return null;
+                });
+                return;
+            }
+        }
+        workers.release();
+    }
+
+    private CompletableFuture<Map<String, Object>> describeMigration(Table table) {
+        Migration migration = requireNonNull(table.migration());
+        Map<String, Object> row = new HashMap<>(Map.of(
+                "keyspace_name",
+                table.keyspace(),
+                "table_name",
+                table.name(),
+                "source",
+                migration.source().hosts(),
+                "is_complete",
+                migration.isComplete()));
+        if (migration.isComplete()) {
+            row.put("percent", 100);
+            return CompletableFuture.completedFuture(row);
+        }
+        TableCopy copy = getCopy(table).getTableCopy();
+        row.put("has_read_source", copy.hasReadSource());
+        row.put("last_error", copy.getLastError());
+        return sampleProgress(copy).thenApply(samples -> {
+            row.put("percent", (int) Math.min(
+                    99,
+                    100 * samples.stream().mapToDouble(Sample::share).average().orElseThrow()));
+            row.put(
+                    "estimated_rows",
+                    samples.stream().mapToLong(Sample::rowCount).sum()
+                            * copy.getSegments().dataRangeCount()
+                            / samples.size());
+            return row;
+        });
+    }
+
+    /** The progress of one segment. */
+    private record Sample(double share, long rowCount) {}
+
+    private static CompletableFuture<List<Sample>> sampleProgress(TableCopy copy) {
+        int segmentCount = copy.getSegments().dataRangeCount();
+        int sampleCount = Math.min(segmentCount, MAX_SAMPLE_COUNT);
+        List<CompletableFuture<Sample>> samples = IntStream.range(0, sampleCount)
+                .map(number -> number * (segmentCount / sampleCount))
+                .mapToObj(index -> copy.fetchProgress(index).thenApply(progress -> {
+                    Segment segment = copy.getSegment(index);
+                    return new Sample(
+                            (progress.cursor() - (double) segment.firstToken())
+                                    / (segment.lastToken() - (double) segment.firstToken()),
+                            progress.rowCount());
+                }))
+                .toList();
+        return CompletableFuture.allOf(samples.toArray(CompletableFuture<?>[]::new))
+                .thenApply(_ -> samples.stream().map(CompletableFuture::join).toList());
+    }
+}

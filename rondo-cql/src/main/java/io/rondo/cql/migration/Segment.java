@@ -1,0 +1,58 @@
+package io.rondo.cql.migration;
+
+import io.rondo.cql.bytes.KeySpace;
+import io.rondo.protocol.bytes.ByteReader;
+import io.rondo.protocol.bytes.ByteWriter;
+import io.rondo.protocol.ring.Ranges;
+import io.rondo.protocol.row.Keys;
+import io.rondo.protocol.row.Span;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An interval of the tokens of one table. Its first token stores which of them have been copied: all up to a <i>cursor</i>, and each later one that
+ * has a <i>marker</i>. A token never returns to the other state.
+ */
+record Segment(int tableId, long firstToken, long lastToken) {
+    private static final int PROGRESS_KIND = 0;
+    private static final int MARKER_KIND = 1;
+
+    /** @param rowCount about the number of stored rows that have been copied */
+    record Progress(long cursor, long rowCount) {
+        byte[] encode() {
+            return new ByteWriter().writeLong(cursor).writeVarint(rowCount).toArray();
+        }
+    }
+
+    static Segment of(int tableId, Ranges segments, int index) {
+        return new Segment(tableId, segments.getFirstToken(index), segments.getLastToken(index));
+    }
+
+    byte[] getProgressKey() {
+        return startKey(PROGRESS_KIND).toArray();
+    }
+
+    byte[] getMarkerKey(long token) {
+        return startKey(MARKER_KIND).writeLong(Keys.toOrderedBits(token)).toArray();
+    }
+
+    /** The markers of the tokens from {@code startToken} to {@code endToken} inclusive. */
+    Span getMarkerSpan(long startToken, long endToken) {
+        return Span.ofInterval(getMarkerKey(startToken), Keys.getSuccessor(getMarkerKey(endToken)));
+    }
+
+    Progress decodeProgress(byte @Nullable [] encoded) {
+        if (encoded == null) {
+            return new Progress(firstToken - 1, 0);
+        }
+        ByteReader reader = new ByteReader(encoded);
+        return new Progress(reader.readLong(), reader.readVarlong());
+    }
+
+    private ByteWriter startKey(int kind) {
+        return new ByteWriter()
+                .writeLong(Keys.toOrderedBits(firstToken))
+                .writeByte(KeySpace.MIGRATION)
+                .writeInt(tableId)
+                .writeByte(kind);
+    }
+}

@@ -1,0 +1,258 @@
+package io.rondo.cql.migration;
+
+import static io.rondo.cql.CqlException.invalid;
+import static io.rondo.cql.syntax.Identifiers.quoteName;
+import static java.util.Objects.requireNonNull;
+
+import io.rondo.cql.CqlException;
+import io.rondo.cql.bytes.Writers;
+import io.rondo.cql.priority.LowPriorityThread;
+import io.rondo.cql.row.Cell;
+import io.rondo.cql.row.Limits;
+import io.rondo.cql.row.Partition;
+import io.rondo.cql.row.RowEncoder;
+import io.rondo.cql.row.Slice;
+import io.rondo.cql.row.TableLayout;
+import io.rondo.cql.schema.Column;
+import io.rondo.cql.schema.Table;
+import io.rondo.cql.type.CollectionType;
+import io.rondo.cql.type.DataType;
+import io.rondo.cql.type.Elements;
+import io.rondo.cql.type.Json;
+import io.rondo.cql.type.ListType;
+import io.rondo.cql.type.MapType;
+import io.rondo.cql.type.NativeType;
+import io.rondo.cql.type.SetType;
+import io.rondo.cql.type.StructType;
+import io.rondo.cql.type.Values;
+import io.rondo.protocol.bytes.ByteView;
+import io.rondo.protocol.bytes.ByteWriter;
+import io.rondo.protocol.row.Row;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Converts the rows that a query of Cassandra returns to the stored rows of a table with the same definition. */
+public final class SourceTable {
+    private static final ByteView EMPTY_VALUE = ByteView.of(new byte[0]);
+    private static final int MAX_KEY_VALUE_LENGTH = 200;
+
+    private final TableLayout layout;
+    private final List<Column> columns;
+    private final int keyLength;
+
+    /** The positions in {@link #columns} of the static and of the regular columns, in the order of their cells. */
+    private final int[] staticPositions;
+
+    private final int[] regularPositions;
+
+    public SourceTable(Table table) {
+        layout = TableLayout.of(table);
+        columns = table.columns();
+        keyLength = layout.partitionKey().size() + layout.clusteringKey().size();
+        staticPositions = listPositions(Column.Kind.STATIC);
+        regularPositions = listPositions(Column.Kind.REGULAR);
+    }
+
+    /**
+     * The query for the rows between two bound tokens in {@code keyspace}. It selects all columns, and then the TTL of each that is no key or counter.
+     *
+     * @param hasElementTtls false for Rondo, which cannot select those of a non-frozen column. Null takes their position.
+     */
+    public String formatQuery(String keyspace, boolean hasElementTtls) {
+        Stream<String> ttls = columns.stream()
+                .filter(column -> !column.isPrimaryKey() && !layout.hasCounters())
+                .map(column -> column.type().isMultiCell() && !hasElementTtls
+                        ? "(int) null"
+                        : "ttl(" + quoteName(column.name()) + ")");
+        String token = layout.partitionKey().stream()
+                .map(column -> quoteName(column.name()))
+                .collect(Collectors.joining(", ", "token(", ")"));
+        return "SELECT %s FROM %s.%s WHERE %s >= ? AND %s <= ?"
+                .formatted(
+                        Stream.concat(columns.stream().map(column -> quoteName(column.name())), ttls)
+                                .collect(Collectors.joining(", ")),
+                        quoteName(keyspace),
+                        quoteName(layout.table().name()),
+                        token,
+                        token);
+    }
+
+    /** The key of the stored row for {@code values}, which is the static one if they have no clustering values. */
+    public byte[] createKey(byte[] @Nullable [] values) {
+        int partitionLength = layout.partitionKey().size();
+        List<byte[]> partitionKey = new ArrayList<>(partitionLength);
+        for (int position = 0; position < partitionLength; position++) {
+            partitionKey.add(requireNonNull(values[position]));
+        }
+        ByteWriter key = Partition.startRowKey(layout.table().id(), Partition.serializeKey(partitionKey));
+        boolean isStatic = keyLength > partitionLength && values[partitionLength] == null;
+        key.writeRaw((isStatic ? Slice.STATIC_ROW : Slice.ALL_ROWS).start());
+        for (int position = partitionLength; position < keyLength && !isStatic; position++) {
+            Column column = columns.get(position);
+            Slice.writeClusteringValue(column, column.type().normalize(requireNonNull(values[position])), key);
+        }
+        return Writers.releaseToArray(key);
+    }
+
+    /** The primary key in {@code values}, as relations. An invalid value is shown as a blob. */
+    public String formatKey(byte[] @Nullable [] values) {
+        return IntStream.range(0, keyLength)
+                .filter(position -> values[position] != null)
+                .mapToObj(position -> quoteName(columns.get(position).name()) + " = "
+                        + formatValue(columns.get(position).type(), values[position]))
+                .collect(Collectors.joining(" AND "));
+    }
+
+    public static String formatValue(DataType type, byte @Nullable [] value) {
+        String text;
+        try {
+            text = Json.format(type, value == null ? null : type.normalize(value));
+        } catch (CqlException _) {
+            text = Json.format(NativeType.BLOB, value);
+        }
+        return ("%." + MAX_KEY_VALUE_LENGTH + "s").formatted(text);
+    }
+
+    /** The selected TTL of the column at {@code position}, or null. */
+    public byte @Nullable [] findTtl(byte[] @Nullable [] values, int position) {
+        return layout.hasCounters() ? null : values[columns.size() + position - keyLength];
+    }
+
+    /**
+     * Converts adjacent source rows. Throws a {@link CqlException} that names a row if Rondo cannot store it.
+     *
+     * @param writeMicros the cluster time from which their remaining TTLs count
+     */
+    List<Row> convertRows(List<byte[] @Nullable []> sourceRows, long writeMicros) {
+        List<Row> rows = new ArrayList<>(sourceRows.size());
+        RowEncoder encoder = new RowEncoder();
+        Partition lastPartition = null;
+        for (byte[][] values : sourceRows) {
+            LowPriorityThread.pauseIfDue();
+            try {
+                byte[] key = createKey(values);
+                if (layout.hasStaticColumns() && (lastPartition == null || !lastPartition.contains(key))) {
+                    lastPartition = Partition.ofKey(key);
+                    addRow(
+                            lastPartition.getKey(Slice.STATIC_ROW.start()),
+                            createCells(values, staticPositions, writeMicros),
+                            encoder,
+                            rows);
+                }
+                if (!Slice.isStaticRow(key, Partition.getPrefixLength(key))) {
+                    addRow(
+                            key,
+                            addPseudoCells(values, createCells(values, regularPositions, writeMicros), writeMicros),
+                            encoder,
+                            rows);
+                }
+            } catch (CqlException e) {
+                throw invalid("The row with %s cannot be copied: %s".formatted(formatKey(values), e.getMessage()));
+            }
+        }
+        return rows;
+    }
+
+    private static void addRow(byte[] key, List<Cell> cells, RowEncoder encoder, List<Row> rows) {
+        encoder.clear();
+        cells.forEach(encoder::addCell);
+        if (encoder.isLive()) {
+            rows.add(new Row(key, encoder.toArray()));
+            Limits.check("size in bytes of the row", rows.getLast().value().length, Limits.MAX_REQUEST_BYTES);
+        }
+    }
+
+    /** CQL does not show whether an INSERT has marked a row, or with which TTL. The row is taken for inserted, and lasts as long as its last cell. */
+    private List<Cell> addPseudoCells(byte[] @Nullable [] values, List<Cell> cells, long writeMicros) {
+        if (!layout.hasCounters()) {
+            int ttlSeconds = cells.isEmpty()
+                    ? layout.table().defaultTtlSeconds()
+                    : cells.getFirst().getTtlSeconds();
+            for (Cell cell : cells) {
+                ttlSeconds =
+                        ttlSeconds == 0 || cell.getTtlSeconds() == 0 ? 0 : Math.max(ttlSeconds, cell.getTtlSeconds());
+            }
+            cells.addFirst(new Cell(Cell.ROW_MARKER, null, EMPTY_VALUE, writeMicros, ttlSeconds));
+        }
+        if (layout.needsExactClustering()) {
+            ByteWriter exactValues =
+                    new ByteWriter().writeVarint(layout.clusteringKey().size());
+            for (int position = layout.partitionKey().size(); position < keyLength; position++) {
+                exactValues.writeBytes(requireNonNull(values[position]));
+            }
+            cells.addFirst(new Cell(Cell.EXACT_CLUSTERING, null, ByteView.of(exactValues.toArray()), writeMicros, 0));
+        }
+        return cells;
+    }
+
+    private List<Cell> createCells(byte[] @Nullable [] values, int[] positions, long writeMicros) {
+        List<Cell> cells = new ArrayList<>(positions.length + 2);
+        for (int position : positions) {
+            Column column = columns.get(position);
+            byte[] sourceValue = values[position];
+            byte[] value = sourceValue == null ? null : column.type().normalizeNullable(sourceValue);
+            if (sourceValue == null || value == null) {
+                continue;
+            }
+            Limits.checkValueSize(column.type(), value);
+            if (column.type().isMultiCell()) {
+                cells.addAll(createElementCells(column, sourceValue, findTtl(values, position), writeMicros));
+            } else {
+                cells.add(new Cell(
+                        column.id(), null, ByteView.of(value), writeMicros, decodeTtl(findTtl(values, position))));
+            }
+        }
+        return cells;
+    }
+
+    /** @param encodedTtls a list with the TTL of each element or field of {@code value}, in which null stands for none */
+    private static List<Cell> createElementCells(
+            Column column, byte[] value, byte @Nullable [] encodedTtls, long writeMicros) {
+        DataType type = column.type();
+        List<byte @Nullable []> ttls =
+                encodedTtls == null ? List.of() : new ListType(NativeType.INT, true).normalizeElements(encodedTtls);
+        List<byte @Nullable []> parts = type instanceof CollectionType collection
+                ? collection.normalizeElements(value)
+                : StructType.unpackPresent(type.normalize(value));
+        int width = type instanceof MapType ? 2 : 1;
+        Limits.check("number of elements in a collection", parts.size() / width, Limits.MAX_COLLECTION_ELEMENTS);
+        List<Cell> cells = new ArrayList<>(parts.size() / width);
+        for (int index = 0; index < parts.size() / width; index++) {
+            ByteView first = ByteView.ofNullable(parts.get(index * width));
+            ByteView last = ByteView.ofNullable(parts.get(index * width + width - 1));
+            if (last != null) {
+                ByteView key = type instanceof StructType
+                        ? ByteView.of(Values.ofInt(index))
+                        : type instanceof ListType ? null : first;
+                int ttlSeconds = decodeTtl(index < ttls.size() ? ttls.get(index) : null);
+                cells.add(new Cell(
+                        column.id(), key, type instanceof SetType ? EMPTY_VALUE : last, writeMicros, ttlSeconds));
+            }
+        }
+        if (!(type instanceof ListType)) {
+            cells.sort((left, right) ->
+                    Elements.getKeyType(type).compare(requireNonNull(left.getKey()), requireNonNull(right.getKey())));
+        }
+        return cells;
+    }
+
+    /** A live cell can have less than a second left. */
+    private static int decodeTtl(byte @Nullable [] ttl) {
+        return ttl == null ? 0 : Math.clamp(Values.toLong(ttl), 1, Limits.MAX_TTL_SECONDS);
+    }
+
+    private int[] listPositions(Column.Kind kind) {
+        return IntStream.range(0, columns.size())
+                .filter(position -> columns.get(position).kind() == kind)
+                .boxed()
+                .sorted(Comparator.comparingInt(
+                        position -> columns.get(position).id()))
+                .mapToInt(Integer::intValue)
+                .toArray();
+    }
+}

@@ -1,0 +1,213 @@
+package io.rondo.cql.migration;
+
+import static java.util.Objects.requireNonNull;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import io.rondo.cql.StoredValue;
+import io.rondo.cql.schema.Table;
+import io.rondo.protocol.api.Failure;
+import io.rondo.protocol.api.ReadResult;
+import io.rondo.protocol.bytes.ByteReader;
+import io.rondo.protocol.ring.Ranges;
+import io.rondo.protocol.row.Span;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.LongFunction;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** What this node knows of the migration of one table, and the copies that requests wait for. Thread-safe. */
+final class TableCopy {
+    private static final Logger LOGGER = LoggerFactory.getLogger(TableCopy.class);
+    private static final int MAX_CACHED_TOKENS = 1 << 16;
+
+    private final MigrationHost host;
+    private final CopyPacer pacer;
+    private final SourceTable sourceTable;
+    private final Ranges segments;
+
+    /** A lower bound on the cursor of each segment. */
+    private final AtomicLongArray cursors;
+
+    /** Tokens that are known to have been copied on demand. */
+    private final Cache<Long, Boolean> markedTokens = Caffeine.newBuilder()
+            .executor(Runnable::run)
+            .maximumSize(MAX_CACHED_TOKENS)
+            .build();
+
+    private final Map<Long, CompletableFuture<?>> copiesByToken = new ConcurrentHashMap<>();
+
+    /** By the last token of their interval, which starts with its segment. */
+    private final Map<Long, CompletableFuture<?>> copiesForScans = new ConcurrentHashMap<>();
+
+    private volatile Table table;
+    private volatile int pageSize = IntervalCopy.FIRST_PAGE_SIZE;
+    private volatile boolean hasReadSource;
+    private volatile String lastError = "";
+
+    TableCopy(MigrationHost host, CopyPacer pacer, Table table) {
+        this.host = host;
+        this.pacer = pacer;
+        this.table = table;
+        sourceTable = new SourceTable(table);
+        segments = requireNonNull(table.migration()).segments();
+        cursors = new AtomicLongArray(IntStream.range(0, segments.dataRangeCount())
+                .mapToLong(index -> segments.getFirstToken(index) - 1)
+                .toArray());
+    }
+
+    /** Adds to {@code waits} what must complete before a request uses the tokens from {@code firstToken} to {@code lastToken}. */
+    void addWaits(long firstToken, long lastToken, List<CompletableFuture<?>> waits) {
+        if (firstToken != lastToken) {
+            for (int index = segments.getRange(firstToken); index <= segments.getRange(lastToken); index++) {
+                long endToken = Math.min(lastToken, segments.getLastToken(index));
+                if (endToken > cursors.get(index)) {
+                    waits.add(joinCopy(copiesForScans, endToken, this::copyThrough));
+                }
+            }
+        } else if (firstToken > cursors.get(segments.getRange(firstToken))
+                && markedTokens.getIfPresent(firstToken) == null) {
+            waits.add(joinCopy(copiesByToken, firstToken, this::copyToken));
+        }
+    }
+
+    /** Reads the stored progress of the segment at {@code index}. */
+    CompletableFuture<Segment.Progress> fetchProgress(int index) {
+        Segment segment = getSegment(index);
+        return readKeys(List.of(segment.getProgressKey()))
+                .thenApply(values -> recordProgress(segment, values.getFirst()));
+    }
+
+    /** Returns whether another copy was ahead of {@code command} in its last segment. */
+    boolean recordImport(ImportCommand command, byte[] result) {
+        ByteReader reader = new ByteReader(result);
+        boolean isOvertaken = false;
+        for (Segment segment : command.listSegments()) {
+            long cursor = reader.readLong();
+            raiseCursor(segment, command.advanceCursor(segment, cursor));
+            isOvertaken = cursor >= Math.max(command.firstToken(), segment.firstToken());
+        }
+        return isOvertaken;
+    }
+
+    void recordPage(int nextPageSize) {
+        pageSize = nextPageSize;
+        hasReadSource = true;
+    }
+
+    void recordError(Throwable error) {
+        Throwable cause = error instanceof CompletionException ? requireNonNull(error.getCause()) : error;
+        String message = Objects.requireNonNullElse(cause.getMessage(), cause.toString());
+        if (!message.equals(lastError)) {
+            LOGGER.warn("The migration of table {} will continue after: {}", table, message);
+            lastError = message;
+        }
+    }
+
+    boolean isKnownComplete(int index) {
+        return cursors.get(index) == segments.getLastToken(index);
+    }
+
+    Segment getSegment(int index) {
+        return Segment.of(table.id(), segments, index);
+    }
+
+    Table getTable() {
+        return table;
+    }
+
+    /** Takes the options of a later definition with the same ID. */
+    void setTable(Table newTable) {
+        table = newTable;
+    }
+
+    Ranges getSegments() {
+        return segments;
+    }
+
+    SourceTable getSourceTable() {
+        return sourceTable;
+    }
+
+    CopyPacer getPacer() {
+        return pacer;
+    }
+
+    int getPageSize() {
+        return pageSize;
+    }
+
+    boolean hasReadSource() {
+        return hasReadSource;
+    }
+
+    String getLastError() {
+        return lastError;
+    }
+
+    /** A token that has been copied needs no answer of the source. */
+    private CompletableFuture<?> copyToken(long token) {
+        Segment segment = getSegment(segments.getRange(token));
+        return readKeys(List.of(segment.getProgressKey(), segment.getMarkerKey(token)))
+                .thenCompose(values ->
+                        recordProgress(segment, values.getFirst()).cursor() >= token || values.getLast() != null
+                                ? CompletableFuture.completedFuture(0L)
+                                : new IntervalCopy(host, this, IntervalCopy.Purpose.TOKEN, token, token).start())
+                .thenRun(() -> markedTokens.put(token, true));
+    }
+
+    private CompletableFuture<?> copyThrough(long token) {
+        return fetchProgress(segments.getRange(token))
+                .thenCompose(progress -> progress.cursor() >= token
+                        ? CompletableFuture.completedFuture(0L)
+                        : new IntervalCopy(host, this, IntervalCopy.Purpose.SCAN, progress.cursor() + 1, token)
+                                .start());
+    }
+
+    /** Starts a copy for {@code token} unless one is running, so that a request that is sent again adds no load. */
+    private static CompletableFuture<?> joinCopy(
+            Map<Long, CompletableFuture<?>> copies, long token, LongFunction<CompletableFuture<?>> starter) {
+        CompletableFuture<Boolean> created = new CompletableFuture<>();
+        CompletableFuture<?> running = copies.putIfAbsent(token, created);
+        if (running != null) {
+            return running;
+        }
+        var _ = starter.apply(token).whenComplete((_, error) -> {
+            copies.remove(token);
+            if (error == null) {
+                created.complete(true);
+            } else {
+                created.completeExceptionally(error);
+            }
+        });
+        return created;
+    }
+
+    private CompletableFuture<List<byte @Nullable []>> readKeys(List<byte[]> keys) {
+        CompletableFuture<ReadResult> read = new CompletableFuture<>();
+        host.database()
+                .read(keys.stream().map(Span::ofKey).toList(), StoredValue.createCallback(read, Failure.TIMEOUT));
+        return read.thenApply(result -> result.pages().stream()
+                .<byte @Nullable []>map(page ->
+                        page.rows().isEmpty() ? null : page.rows().getFirst().value())
+                .toList());
+    }
+
+    private Segment.Progress recordProgress(Segment segment, byte @Nullable [] encoded) {
+        Segment.Progress progress = segment.decodeProgress(encoded);
+        raiseCursor(segment, progress.cursor());
+        return progress;
+    }
+
+    private void raiseCursor(Segment segment, long cursor) {
+        cursors.accumulateAndGet(segments.getRange(segment.firstToken()), cursor, Math::max);
+    }
+}

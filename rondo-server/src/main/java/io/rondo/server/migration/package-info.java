@@ -1,0 +1,2 @@
+/** The connections to the sources of migrations. */
+package io.rondo.server.migration;
