@@ -9,7 +9,7 @@ import java.util.Comparator;
 /** Row keys. A key starts with its token, encoded so that unsigned byte order is token order. */
 public final class Keys {
     public static final int TOKEN_LENGTH = Long.BYTES;
-    public static final Comparator<byte[]> ORDER = Arrays::compareUnsigned;
+    public static final Comparator<byte[]> ORDER = Keys::compare;
 
     /** In a key with this byte after its token, a positive varint follows: its group, which a scan can select. */
     public static final byte GROUPED_KIND = 3;
@@ -98,6 +98,32 @@ public final class Keys {
         byte[] key = getGroupStart(token, group);
         key[key.length - 1]++;
         return key;
+    }
+
+    private static int compare(byte[] first, byte[] second) {
+        return first.length < TOKEN_LENGTH || second.length < TOKEN_LENGTH
+                ? Arrays.compareUnsigned(first, second)
+                : compare(first, 0, first.length, second, 0);
+    }
+
+    /**
+     * Compares {@code length} bytes of {@code source} from {@code offset} with the bytes of {@code key} from {@code keyOffset}. For
+     * short keys, that is faster than {@link Arrays#compareUnsigned}. Each array needs eight bytes before the end of the shorter part.
+     */
+    public static int compare(byte[] source, int offset, int length, byte[] key, int keyOffset) {
+        int commonLength = Math.min(length, key.length - keyOffset);
+        int index = 0;
+        for (; index + Long.BYTES <= commonLength; index += Long.BYTES) {
+            long word = (long) LONG.get(source, offset + index);
+            long keyWord = (long) LONG.get(key, keyOffset + index);
+            if (word != keyWord) {
+                return Long.compareUnsigned(word, keyWord);
+            }
+        }
+        long mask = (1L << ((commonLength - index) * Byte.SIZE)) - 1;
+        long difference = ((long) LONG.get(source, offset + commonLength - Long.BYTES) & mask)
+                - ((long) LONG.get(key, keyOffset + commonLength - Long.BYTES) & mask);
+        return difference == 0 ? length - (key.length - keyOffset) : Long.signum(difference);
     }
 
     public static byte[] min(byte[] first, byte[] second) {

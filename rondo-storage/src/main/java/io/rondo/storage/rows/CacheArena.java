@@ -243,6 +243,12 @@ final class CacheArena implements AutoCloseable {
         MemorySegment.copy(source, sourceIndex, bytes, JAVA_BYTE, selectedOffset + HEADER_BYTES + blockOffset, length);
     }
 
+    /** The two intervals may overlap. */
+    void moveBytes(int sourceOffset, int targetOffset, int length) {
+        long contentOffset = selectedOffset + HEADER_BYTES;
+        MemorySegment.copy(bytes, contentOffset + sourceOffset, bytes, contentOffset + targetOffset, length);
+    }
+
     @Override
     public void close() {
         memory.close();

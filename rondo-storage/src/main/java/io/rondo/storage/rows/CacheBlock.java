@@ -31,10 +31,15 @@ final class CacheBlock {
     private static final int DIRECTORY_OFFSET = Integer.BYTES;
     static final int SLOT_BYTES = Integer.BYTES;
 
+    /** As many as {@link Keys#compare} may read before a key. */
+    private static final int PADDING_BYTES = Long.BYTES;
+
     private static final int LOADED_WHOLE_FLAG = 1 << 31;
     private static final int INNER_FLAG = 1 << 30;
     private static final int ITEM_COUNT_SHIFT = 16;
     private static final int LENGTH_MASK = 0xFFFF;
+
+    private static final int MAX_LINEAR_SEARCH_COUNT = 4;
 
     private static final int KEY_END_SHIFT = 16;
     private static final int KEY_KNOWN = 1 << 29;
@@ -45,7 +50,8 @@ final class CacheBlock {
     private static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
 
     private final CacheArena arena;
-    private final byte[] directory = new byte[BlockLimits.MAX_DIRECTORY_BYTES];
+    /** A copy of the block's directory, after {@link #PADDING_BYTES}. */
+    private final byte[] directory = new byte[PADDING_BYTES + BlockLimits.MAX_DIRECTORY_BYTES];
 
     private final ByteBuf newSlots = Unpooled.buffer(BlockLimits.MAX_DIRECTORY_BYTES);
     private final ByteBuf newKeys = Unpooled.buffer(BlockLimits.MAX_DIRECTORY_BYTES);
@@ -55,6 +61,10 @@ final class CacheBlock {
     private long id;
     private boolean isChild;
     private boolean hasBlock;
+
+    /** Whether the fields describe what the arena has for {@link #id}. The keys of a command then share one lookup. */
+    private boolean isCurrent;
+
     private boolean isInner;
     private boolean wasLoadedWhole;
     private int itemCount;
@@ -74,6 +84,10 @@ final class CacheBlock {
     }
 
     private boolean loadBlock(long newToken, long newId, boolean isChildId) {
+        if (isCurrent && id == newId && isChild == isChildId && token == newToken) {
+            return hasBlock;
+        }
+        isCurrent = true;
         token = newToken;
         id = newId;
         isChild = isChildId;
@@ -84,9 +98,14 @@ final class CacheBlock {
         itemCount = (header & ~(LOADED_WHOLE_FLAG | INNER_FLAG)) >>> ITEM_COUNT_SHIFT;
         directoryLength = header & LENGTH_MASK;
         if (hasBlock) {
-            arena.readBytes(DIRECTORY_OFFSET, directory, 0, directoryLength);
+            arena.readBytes(DIRECTORY_OFFSET, directory, PADDING_BYTES, directoryLength);
         }
         return hasBlock;
+    }
+
+    /** Call after the arena has dropped blocks other than through this view. */
+    void invalidateView() {
+        isCurrent = false;
     }
 
     /** Whether loading the token whole would add nothing: that was done, or the token is too large. */
@@ -98,6 +117,7 @@ final class CacheBlock {
     void markLoadedWhole() {
         if (hasBlock) {
             arena.writeInt(0, arena.readInt(0) | LOADED_WHOLE_FLAG);
+            wasLoadedWhole = true;
         } else {
             forgetItems();
         }
@@ -126,12 +146,12 @@ final class CacheBlock {
 
     /** {@code item} may be -1. */
     private int getSlot(int item) {
-        return item < 0 ? 0 : (int) INT.get(directory, item * SLOT_BYTES);
+        return item < 0 ? 0 : (int) INT.get(directory, PADDING_BYTES + item * SLOT_BYTES);
     }
 
-    /** The offset in the directory. {@code item} may be the number of items. */
+    /** The offset in {@link #directory}. {@code item} may be the number of items. */
     private int getKeyOffset(int item) {
-        return itemCount * SLOT_BYTES + ((getSlot(item - 1) & ~FLAGS) >>> KEY_END_SHIFT);
+        return PADDING_BYTES + itemCount * SLOT_BYTES + ((getSlot(item - 1) & ~FLAGS) >>> KEY_END_SHIFT);
     }
 
     /** The offset in the block. {@code item} may be the number of items. */
@@ -151,8 +171,10 @@ final class CacheBlock {
     int findItem(byte[] key) {
         int low = 0;
         int high = itemCount;
+        // The few derived rows follow all rows of tables.
+        int lastLinearIndex = Keys.isDerived(key) ? itemCount - MAX_LINEAR_SEARCH_COUNT : itemCount;
         while (low < high) {
-            int middle = (low + high) >>> 1;
+            int middle = high > lastLinearIndex ? high - 1 : (low + high) >>> 1;
             if (compareKey(middle, key) < 0) {
                 low = middle + 1;
             } else {
@@ -163,8 +185,8 @@ final class CacheBlock {
     }
 
     private int compareKey(int item, byte[] key) {
-        return Arrays.compareUnsigned(
-                directory, getKeyOffset(item), getKeyOffset(item + 1), key, Keys.TOKEN_LENGTH, key.length);
+        int keyOffset = getKeyOffset(item);
+        return Keys.compare(directory, keyOffset, getKeyOffset(item + 1) - keyOffset, key, Keys.TOKEN_LENGTH);
     }
 
     boolean isItemAt(int item, byte[] key) {
@@ -208,27 +230,54 @@ final class CacheBlock {
         return listNewItems();
     }
 
-    /** Overwrites the value of {@code item} if it has a row with a value of the same length. */
+    /** Overwrites the value of {@code item}, if it has a row and the block has space. The values after it move if the length differs. */
     boolean tryOverwriteValue(int item, byte[] value) {
-        if (!hasRow(item) || value.length != getValueLength(item)) {
+        if (!hasRow(item)) {
+            return false;
+        }
+        int growthBytes = value.length - getValueLength(item);
+        if (growthBytes != 0 && !tryMoveValues(item + 1, growthBytes)) {
             return false;
         }
         arena.writeBytes(getValueOffset(item), value, 0, value.length);
         return true;
     }
 
-    /** Makes all keys up to {@code key} unknown, itself included. Returns whether the view is still valid. */
-    boolean forgetThrough(byte[] key) {
+    /** Moves the values from that of {@code firstItem}, which may be the number of items, by {@code distanceBytes}. */
+    private boolean tryMoveValues(int firstItem, int distanceBytes) {
+        int endOffset = getValueOffset(itemCount);
+        if ((long) endOffset + distanceBytes > arena.getBlockCapacity()
+                || needsSeveralBlocks(itemCount, directoryLength, endOffset - getValueOffset(0) + distanceBytes)) {
+            return false;
+        }
+        int startOffset = getValueOffset(firstItem);
+        arena.moveBytes(startOffset, startOffset + distanceBytes, endOffset - startOffset);
+        for (int item = firstItem - 1; item < itemCount; item++) {
+            int slot = getSlot(item) + distanceBytes;
+            INT.set(directory, PADDING_BYTES + item * SLOT_BYTES, slot);
+        }
+        arena.writeBytes(DIRECTORY_OFFSET, directory, PADDING_BYTES, itemCount * SLOT_BYTES);
+        return true;
+    }
+
+    private boolean needsSeveralBlocks(int count, int directoryBytes, int valuesBytes) {
+        return isChild
+                ? BlockLimits.needsSplit(count, directoryBytes, valuesBytes)
+                : !BlockLimits.fitsInBlock(directoryBytes, valuesBytes);
+    }
+
+    /** Makes all keys up to {@code key} unknown, itself included. The view must be loaded again before its next use. */
+    void forgetThrough(byte[] key) {
         int endItem = findItem(key);
         endItem += isItemAt(endItem, key) ? 1 : 0;
         if (endItem == 0) {
-            return true;
+            return;
         }
         int suffixLength = key.length - Keys.TOKEN_LENGTH;
         if (endItem == 1 && !isKeyKnown(0) && getSuffixLength(0) == suffixLength) {
             System.arraycopy(key, Keys.TOKEN_LENGTH, directory, getKeyOffset(0), suffixLength);
-            arena.writeBytes(DIRECTORY_OFFSET + getKeyOffset(0), key, Keys.TOKEN_LENGTH, suffixLength);
-            return true;
+            arena.writeBytes(DIRECTORY_OFFSET + itemCount * SLOT_BYTES, key, Keys.TOKEN_LENGTH, suffixLength);
+            return;
         }
         clearNewBlock();
         addItem(getSlot(endItem - 1) & GAP_KNOWN, key);
@@ -238,7 +287,6 @@ final class CacheBlock {
         } else {
             storeNewBlock();
         }
-        return false;
     }
 
     /**
@@ -252,10 +300,7 @@ final class CacheBlock {
             return null;
         }
         buildNewBlock(start, end, rows);
-        if (isChild
-                ? BlockLimits.needsSplit(
-                        newSlots.writerIndex() / SLOT_BYTES, getNewDirectoryLength(), newValues.writerIndex())
-                : !BlockLimits.fitsInBlock(getNewDirectoryLength(), newValues.writerIndex())) {
+        if (needsSeveralBlocks(newSlots.writerIndex() / SLOT_BYTES, getNewDirectoryLength(), newValues.writerIndex())) {
             return listNewItems();
         }
         storeNewBlock();
@@ -363,6 +408,7 @@ final class CacheBlock {
     }
 
     private void storeNewBlock() {
+        isCurrent = false;
         int slotsLength = newSlots.writerIndex();
         int newDirectoryLength = getNewDirectoryLength();
         int blockLength = DIRECTORY_OFFSET + newDirectoryLength + newValues.writerIndex();

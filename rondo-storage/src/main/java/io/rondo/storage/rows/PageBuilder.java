@@ -23,8 +23,8 @@ final class PageBuilder {
         if (value == null) {
             return Page.EMPTY;
         }
-        boolean isTruncated = hasReachedLimit(span, 1, (long) span.start().length + value.length);
-        return new Page(List.of(new Row(span.start(), value)), isTruncated);
+        long byteCount = (long) span.start().length + value.length;
+        return new Page(List.of(new Row(span.start(), value)), hasReachedLimit(span, 1, byteCount), byteCount);
     }
 
     private static boolean hasReachedLimit(Span span, int rowCount, long byteCount) {

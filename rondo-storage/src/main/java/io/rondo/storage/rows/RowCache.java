@@ -27,9 +27,6 @@ final class RowCache implements AutoCloseable {
     /** The block at the cursor of {@link #cached}. */
     private final CacheBlock block;
 
-    /** The writes of the current {@link #apply} that replace a cached row, or are write-once. */
-    private int replacedCount;
-
     private boolean isDataLarge;
 
     RowCache(long maxBytes, Executor backgroundExecutor) {
@@ -223,37 +220,31 @@ final class RowCache implements AutoCloseable {
     /** Leaves part of the cache's memory to others. */
     void setUnusedBytes(long unusedBytes) {
         arena.setUnusedBytes(unusedBytes);
+        block.invalidateView();
     }
 
     void removeTokens(long firstToken, long lastToken) {
         arena.removeBlocks(firstToken, lastToken);
+        block.invalidateView();
     }
 
-    /**
-     * Loads a small token once for consecutive writes that leave its block's layout unchanged. Returns false if, apart from write-once
-     * rows, the writes only replace rows that exist.
-     */
+    /** Returns false if, apart from write-once rows, the writes only replace rows that exist. */
     boolean apply(List<Write> writes) {
-        replacedCount = 0;
-        boolean isLoaded = false;
-        long loadedToken = 0;
+        boolean mayAddRows = false;
         for (int index = 0; index < writes.size(); index++) {
             Write write = writes.get(index);
             long token = Keys.getToken(write.key());
             if (write instanceof Write.DeleteInterval interval && Keys.getToken(interval.end()) != token) {
-                arena.removeBlocks(token, Keys.getToken(interval.end()));
-                isLoaded = false;
+                removeTokens(token, Keys.getToken(interval.end()));
+                mayAddRows = true;
             } else {
-                isLoaded = ((isLoaded && token == loadedToken) || cached.seekKey(write.key()))
-                        && applyToLoadedToken(write)
-                        && cached.isAtRoot();
-                loadedToken = token;
+                mayAddRows |= !(cached.seekKey(write.key()) && applyToLoadedToken(write));
             }
         }
-        return replacedCount < writes.size();
+        return mayAddRows;
     }
 
-    /** Returns whether {@link #block}, the leaf of the written key, is still valid. */
+    /** {@link #block} must be the leaf of the written key. Returns whether {@code write} replaces a cached row, or is write-once. */
     private boolean applyToLoadedToken(Write write) {
         byte[] key = write.key();
         if (write instanceof Write.DeleteInterval interval) {
@@ -261,20 +252,21 @@ final class RowCache implements AutoCloseable {
             return false;
         }
         if (Keys.isWriteOnce(key)) {
-            replacedCount++;
-            return block.forgetThrough(key);
+            block.forgetThrough(key);
+            return true;
         }
         byte[] value = write instanceof Write.Put put ? put.value() : null;
         int item = block.findItem(key);
         boolean hasItem = block.isItemAt(item, key);
-        if (value != null && hasItem && block.isKeyKnown(item) && block.hasRow(item)) {
-            replacedCount++;
+        if (!isKeyKnown(item, hasItem)) {
+            return false;
         }
-        if (!isKeyKnown(item, hasItem) || (hasItem && value != null && block.tryOverwriteValue(item, value))) {
-            return true;
+        boolean replacesRow = value != null && hasItem && block.hasRow(item);
+        if (value == null || !hasItem || !block.tryOverwriteValue(item, value)) {
+            cached.replaceInterval(
+                    key, Keys.getSuccessor(key), value == null ? List.of() : List.of(new Row(key, value)));
         }
-        cached.replaceInterval(key, Keys.getSuccessor(key), value == null ? List.of() : List.of(new Row(key, value)));
-        return false;
+        return replacesRow;
     }
 
     @Override

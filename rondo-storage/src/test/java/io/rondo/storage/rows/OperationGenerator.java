@@ -11,7 +11,7 @@ import java.util.stream.Stream;
 
 /** Random writes and spans over few keys, so that they overlap, adjoin and are prefixes of each other. */
 final class OperationGenerator {
-    private static final byte[] KEY_BYTES = {0, 1, (byte) 0x80, (byte) 0xFE};
+    private static final byte[] KEY_BYTES = {0, 1, Keys.DERIVED_KIND, (byte) 0x80, (byte) 0xFE};
 
     private final SplittableRandom random;
     private final long[] tokens;
