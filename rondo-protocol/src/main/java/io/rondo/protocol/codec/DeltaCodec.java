@@ -1,5 +1,6 @@
 package io.rondo.protocol.codec;
 
+import java.util.ArrayList;
 import static io.rondo.protocol.Invariants.checkState;
 
 import io.rondo.protocol.bytes.ByteReader;
@@ -72,7 +73,12 @@ public final class DeltaCodec {
         long micros = definition.id().micros() + buffer.readVarlong();
         Timestamp predecessor =
                 new Timestamp(micros - buffer.readVarlong(), buffer.readVarlong(), buffer.readVarlong());
-        List<Write> writes = buffer.readList(input -> readWrite(input, definition));
+        // Like the executor's list, this is always an ArrayList, so that the many loops over writes have no virtual calls.
+        int writeCount = buffer.readCount();
+        List<Write> writes = new ArrayList<>(writeCount);
+        while (writes.size() < writeCount) {
+            writes.add(readWrite(buffer, definition));
+        }
         return new TokenOutcome(
                 definition.id(),
                 micros,

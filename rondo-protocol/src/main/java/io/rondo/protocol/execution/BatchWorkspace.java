@@ -236,10 +236,11 @@ final class BatchWorkspace implements Workspace {
 
     /** Writes that, in this order, have the effect of all that were made. */
     List<Write> getWrites() {
-        if (intervalDeletes.isEmpty()) {
-            return List.copyOf(keyWrites.values());
+        List<Write> writes = new ArrayList<>(intervalDeletes.size() + keyWrites.size());
+        writes.addAll(intervalDeletes);
+        for (Write write : keyWrites.values()) {
+            writes.add(write);
         }
-        return Stream.concat(intervalDeletes.stream(), keyWrites.values().stream())
-                .toList();
+        return writes;
     }
 }

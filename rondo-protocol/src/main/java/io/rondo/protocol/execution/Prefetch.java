@@ -21,10 +21,14 @@ final class Prefetch {
     private final RangeState range;
     private final int copyCount;
     private final byte[][] sortedKeys;
-    /** The writes to the keys since the read began. They are blind, so it does not matter which of them it saw. */
-    private final List<Write> laterWrites = new ArrayList<>();
 
-    private @Nullable List<Row> storedRows;
+    /** By the index of the key; null if it has no row. */
+    private final byte[] @Nullable [] values;
+
+    /** Whether the key was written since the read began. Writes are blind, so it does not matter which of them the read saw. */
+    private final boolean[] isWritten;
+
+    private boolean hasFailed;
     private boolean isLoaded;
     private final List<Runnable> continuations = new ArrayList<>(0);
 
@@ -37,6 +41,8 @@ final class Prefetch {
             sortedKeys[index] = spans.get(index).start();
         }
         Arrays.sort(sortedKeys, Keys.ORDER);
+        this.values = new byte[sortedKeys.length][];
+        this.isWritten = new boolean[sortedKeys.length];
     }
 
     static boolean areSingleKeys(List<Span> spans) {
@@ -50,22 +56,48 @@ final class Prefetch {
 
     /** Whether the rows of {@code range} have only changed by the writes that were passed to {@link #addWrites}. */
     boolean isValid() {
-        return range.isCurrent() && range.getCopyCount() == copyCount && (!isLoaded || storedRows != null);
+        return range.isCurrent() && range.getCopyCount() == copyCount && !hasFailed;
     }
 
     /** @param rows null if the read failed */
     void setStoredRows(@Nullable List<Row> rows) {
-        storedRows = rows;
+        hasFailed = rows == null;
+        for (int rowIndex = 0; rows != null && rowIndex < rows.size(); rowIndex++) {
+            Row row = rows.get(rowIndex);
+            int index = findIndex(row.key());
+            if (!isWritten[index]) {
+                values[index] = row.value();
+            }
+        }
         isLoaded = true;
         continuations.forEach(Runnable::run);
     }
 
     void addWrites(List<Write> writes) {
-        for (Write write : writes) {
-            if (write instanceof Write.DeleteInterval
-                    || Arrays.binarySearch(sortedKeys, write.key(), Keys.ORDER) >= 0) {
-                laterWrites.add(write);
+        for (int writeIndex = 0; writeIndex < writes.size(); writeIndex++) {
+            Write write = writes.get(writeIndex);
+            if (write instanceof Write.DeleteInterval interval) {
+                for (int index = 0; index < sortedKeys.length; index++) {
+                    if (Keys.ORDER.compare(sortedKeys[index], interval.key()) >= 0
+                            && Keys.ORDER.compare(sortedKeys[index], interval.end()) < 0) {
+                        setValue(index, null);
+                    }
+                }
+            } else {
+                setValue(findIndex(write.key()), write instanceof Write.Put put ? put.value() : null);
             }
+        }
+    }
+
+    /** Negative if {@code key} is not prefetched. A repeated key always has the same one of its indexes. */
+    private int findIndex(byte[] key) {
+        return Arrays.binarySearch(sortedKeys, key, Keys.ORDER);
+    }
+
+    private void setValue(int index, byte @Nullable [] value) {
+        if (index >= 0) {
+            values[index] = value;
+            isWritten[index] = true;
         }
     }
 
@@ -73,14 +105,16 @@ final class Prefetch {
     void readRows(Consumer<@Nullable List<Row>> consumer) {
         if (!isLoaded) {
             continuations.add(() -> readRows(consumer));
-        } else if (storedRows == null || !isValid()) {
+        } else if (!isValid()) {
             consumer.accept(null);
         } else {
-            NavigableMap<byte[], byte[]> values = new TreeMap<>(Keys.ORDER);
-            storedRows.forEach(row -> values.put(row.key(), row.value()));
-            laterWrites.forEach(write -> write.applyTo(values));
-            List<Row> rows = new ArrayList<>(values.size());
-            values.forEach((key, value) -> rows.add(new Row(key, value)));
+            List<Row> rows = new ArrayList<>(values.length);
+            for (int index = 0; index < values.length; index++) {
+                byte[] value = values[index];
+                if (value != null) {
+                    rows.add(new Row(sortedKeys[index], value));
+                }
+            }
             consumer.accept(rows);
         }
     }
