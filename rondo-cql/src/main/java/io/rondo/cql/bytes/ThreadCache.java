@@ -7,9 +7,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps one reusable working object for each thread. An object that has been taken is not handed out again until it is
  * released, so nested use is safe, and after an exception the half-used object is simply dropped.
+ *
+ * <p>The object is replaced regularly, so that it stays in the young generation. Under G1, each store of a reference into an older
+ * object executes a memory fence.
  */
 public final class ThreadCache<T> {
+    private static final int MAX_USE_COUNT = 256;
+
     private static final class Slot<T> {
+        int useCount;
+
         @Nullable
         T value;
     }
@@ -34,6 +41,11 @@ public final class ThreadCache<T> {
     }
 
     public void release(T value) {
-        slots.get().value = value;
+        Slot<T> slot = slots.get();
+        if (++slot.useCount < MAX_USE_COUNT) {
+            slot.value = value;
+        } else {
+            slots.set(new Slot<>());
+        }
     }
 }
