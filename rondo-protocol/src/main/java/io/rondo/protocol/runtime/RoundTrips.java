@@ -257,17 +257,16 @@ public final class RoundTrips {
         if (limitMicros < minTimeoutMicros) {
             return false;
         }
-        int mask = failureDetector.getResponsiveMask(shards, maxTimeoutMicros / 2);
+        int mask = shards.getFullMask();
         for (int index = 0; index < shards.voters().size(); index++) {
             int nodeId = shards.voters().get(index);
-            if (nodeId != self.getNodeId()
-                    && Math.max(
-                                    peers.getPeer(nodeId).roundTrip.getTimeoutMicros(),
-                                    getOverdueMicros(peers.getPeer(nodeId)))
-                            > limitMicros) {
+            Peer peer = nodeId == self.getNodeId() ? null : peers.getPeer(nodeId);
+            if (peer != null
+                    && (peer.roundTrip.getTimeoutMicros() > limitMicros || getOverdueMicros(peer) > limitMicros)) {
                 mask &= ~(1 << index);
             }
         }
-        return shards.hasMajority(mask);
+        return shards.hasMajority(mask)
+                && shards.hasMajority(mask & failureDetector.getResponsiveMask(shards, maxTimeoutMicros / 2));
     }
 }
