@@ -1,6 +1,5 @@
 package io.rondo.protocol.codec;
 
-import java.util.ArrayList;
 import static io.rondo.protocol.Invariants.checkState;
 
 import io.rondo.protocol.bytes.ByteReader;
@@ -11,6 +10,7 @@ import io.rondo.protocol.txn.Definition;
 import io.rondo.protocol.txn.Effect;
 import io.rondo.protocol.txn.Timestamp;
 import io.rondo.protocol.txn.TokenOutcome;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -73,7 +73,8 @@ public final class DeltaCodec {
         long micros = definition.id().micros() + buffer.readVarlong();
         Timestamp predecessor =
                 new Timestamp(micros - buffer.readVarlong(), buffer.readVarlong(), buffer.readVarlong());
-        // Like the executor's list, this is always an ArrayList, so that the many loops over writes have no virtual calls.
+        // Like the executor's list, this is always an ArrayList, so that the many loops over writes have no virtual
+        // calls.
         int writeCount = buffer.readCount();
         List<Write> writes = new ArrayList<>(writeCount);
         while (writes.size() < writeCount) {

@@ -18,7 +18,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of one execution. It keeps only the last write to each key, so a batch on a hot row yields one write. */

@@ -35,7 +35,7 @@ public final class LoopJournal implements Journal {
     private final long replayPosition;
 
     // Confined to the event loop.
-    private final ByteBuf appendBuffer = Unpooled.buffer(INITIAL_BUFFER_BYTES);
+    private ByteBuf appendBuffer = Unpooled.buffer(INITIAL_BUFFER_BYTES);
     private final List<Attachment> appendedAttachments = new ArrayList<>();
     private long endPosition;
     private long attachedBytes;
@@ -43,7 +43,7 @@ public final class LoopJournal implements Journal {
     private boolean isReplaying;
 
     // Guarded by this.
-    private final ByteBuf queue = Unpooled.buffer(INITIAL_BUFFER_BYTES);
+    private ByteBuf queue = Unpooled.buffer(INITIAL_BUFFER_BYTES);
     private final LongArrayList activeReadPositions = new LongArrayList();
     private final NavigableSet<Long> boundaries = new TreeSet<>();
     private final List<Attachment> queuedAttachments = new ArrayList<>();
@@ -179,7 +179,13 @@ public final class LoopJournal implements Journal {
         }
         if (!journal.hasFailed()) {
             synchronized (this) {
-                queue.writeBytes(appendBuffer);
+                if (queue.isReadable()) {
+                    queue.writeBytes(appendBuffer);
+                } else {
+                    ByteBuf emptyBuffer = queue;
+                    queue = appendBuffer;
+                    appendBuffer = emptyBuffer;
+                }
                 if (!appendedAttachments.isEmpty()) {
                     queuedAttachments.addAll(appendedAttachments);
                     queuedAttachedBytes = attachedBytes;
