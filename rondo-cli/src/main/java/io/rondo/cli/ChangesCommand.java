@@ -2,6 +2,8 @@ package io.rondo.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.rondo.cli.admin.KeyFileOption;
+import io.rondo.cli.backup.TableSelection;
 import io.rondo.feed.ChangeFeed;
 import io.rondo.feed.Cursor;
 import io.rondo.feed.FeedGapException;
@@ -18,14 +20,13 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.concurrent.Callable;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
@@ -79,8 +80,8 @@ final class ChangesCommand implements Callable<Integer> {
             description = "Read one share of the partitions, such as 2/4.")
     private String shard = "1/1";
 
-    @Option(names = "--key-file", paramLabel = "FILE", description = "The archive's encryption key.")
-    private String keyFile = "";
+    @Mixin
+    private KeyFileOption keyFile;
 
     @Spec
     private CommandSpec spec;
@@ -170,22 +171,12 @@ final class ChangesCommand implements Callable<Integer> {
             }
             return new FeedOptions(
                             location,
-                            tables.stream().map(ChangesCommand::parseTableName).collect(Collectors.toSet()))
-                    .withKeyFile(keyFile)
+                            tables.stream().map(table -> TableSelection.Name.parse(table.strip()).toString()).collect(Collectors.toSet()))
+                    .withKeyFile(keyFile.getPath())
                     .withShard(Integer.parseInt(fields.group(1)), Integer.parseInt(fields.group(2)));
         } catch (IllegalArgumentException e) {
             throw new CommandException(String.valueOf(e.getMessage()));
         }
-    }
-
-    /** Names of keyspaces and tables consist of word characters, and quotes only keep their case. */
-    private static String parseTableName(String text) {
-        if (!text.strip().matches("(\"?)\\w+\\1\\.(\"?)\\w+\\2")) {
-            throw new IllegalArgumentException("--table must be KEYSPACE.TABLE, but is '%s'".formatted(text));
-        }
-        return Stream.of(text.strip().split("\\.", -1))
-                .map(name -> name.startsWith("\"") ? name.replace("\"", "") : name.toLowerCase(Locale.ROOT))
-                .collect(Collectors.joining("."));
     }
 
     private @Nullable Cursor readCursor() throws IOException {

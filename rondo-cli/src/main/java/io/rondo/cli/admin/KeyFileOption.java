@@ -5,16 +5,16 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The encryption key of an archive. */
-final class KeyFileOption {
+public final class KeyFileOption {
     @Option(
             names = "--key-file",
             paramLabel = "FILE",
             description =
-                    "The archive's encryption key, from 'openssl rand -hex 32'. Every node reads it at this path.")
+                    "The archive's encryption key, from 'openssl rand -hex 32'. Nodes read it at this path too.")
     private @Nullable Path file;
 
     /** Absolute, or empty for no encryption. */
-    String getPath() {
+    public String getPath() {
         return file == null ? "" : file.toAbsolutePath().normalize().toString();
     }
 }
