@@ -67,8 +67,11 @@ public final class Storage implements Closeable {
     private final Worker compactor;
     private final Worker garbageCompactor;
     private final ExecutorService lookupThreads;
-    /** For scans and journal reads. Catch-up issues many of them, and they must not delay clients' lookups. */
+    /** Catch-up issues many scans, and they must not delay clients' lookups. */
     private final ExecutorService scanThreads;
+
+    /** One for each loop, and one for the archive, whose reads pause. */
+    private final ExecutorService journalReadThreads;
 
     private final ExecutorService importThreads;
 
@@ -96,6 +99,7 @@ public final class Storage implements Closeable {
         garbageCompactor = new Worker(createThreadBuilder().name("garbage-compactor"), this::compactGarbage);
         lookupThreads = createThreadPool("storage-lookup-", LOOKUP_THREADS_PER_LOOP * loopCount);
         scanThreads = createThreadPool("storage-scan-", loopCount);
+        journalReadThreads = createThreadPool("journal-read-", loopCount + 1);
         importThreads = createThreadPool("storage-import-", loopCount);
 
         Path journalDirectory = options.dataDirectory().resolve(JOURNAL_DIRECTORY);
@@ -390,6 +394,7 @@ public final class Storage implements Closeable {
         var _ = hostReadLock.writeLock();
         lookupThreads.close();
         scanThreads.close();
+        journalReadThreads.close();
         importThreads.close();
         rows.close();
         journal.close();
@@ -414,7 +419,7 @@ public final class Storage implements Closeable {
 
         @Override
         public void executeRead(Runnable task) {
-            scanThreads.execute(task);
+            journalReadThreads.execute(task);
         }
 
         @Override

@@ -34,14 +34,15 @@ public record ObjectIndex(List<ClockSample> clockSamples, List<Integer> blockLen
                 archive, object, (offset, length) -> ObjectReader.fetchBytes(archive, object.key(), offset, length));
     }
 
-    /** Returns the index of the object {@code contents}, after checking all its blocks. */
-    public static ObjectIndex verifyObject(Archive archive, String key, byte[] contents) throws IOException {
+    /** Returns the index of the object {@code contents}, after checking all its blocks. {@code pacer} runs after each. */
+    public static ObjectIndex verifyObject(Archive archive, String key, byte[] contents, Runnable pacer) throws IOException {
         ByteSource source = (offset, length) -> Arrays.copyOfRange(contents, (int) offset, (int) offset + length);
         ObjectIndex index = read(archive, new ObjectStore.StoredObject(key, contents.length), source);
         long offset = 0;
         for (int length : index.blockLengths) {
             var _ = ObjectReader.decodeBlock(archive, key, source.readBytes(offset, length));
             offset += length;
+            pacer.run();
         }
         return index;
     }

@@ -85,8 +85,12 @@ public final class ArchiveSource {
         backlog.setSealingCheck(this::isHostSealing);
     }
 
-    /** Reads the intervals that this replica should seal now, up to about {@code byteLimit}. */
-    public void readBatch(int archiveEpoch, int byteLimit, Consumer<LogBatch> callback) {
+    /**
+     * Reads the intervals that this replica should seal now, up to about {@code byteLimit}.
+     *
+     * @param pacer runs before each outcome on the thread that reads the journal, and may pause it
+     */
+    public void readBatch(int archiveEpoch, int byteLimit, Runnable pacer, Consumer<LogBatch> callback) {
         if (archiveEpoch != ring.getArchiveEpoch()) {
             callback.accept(LogBatch.EMPTY);
             return;
@@ -102,7 +106,7 @@ public final class ArchiveSource {
             }
         }
         positions.unstableSort(null);
-        state.readParts(positions.toLongArray(), byteLimit, outcomes -> {
+        state.readParts(positions.toLongArray(), byteLimit, pacer, outcomes -> {
             boolean isPartial = outcomes.size() < positions.size();
             long unreadPosition = isPartial ? positions.getLong(outcomes.size()) : ReplicaState.NO_POSITION;
             List<LogInterval> intervals = selections.stream()
@@ -110,7 +114,7 @@ public final class ArchiveSource {
                     .filter(interval -> !interval.isEmpty())
                     .toList();
             if (isPartial && intervals.isEmpty()) {
-                readBatch(archiveEpoch, Math.clamp(2L * byteLimit, 1, Integer.MAX_VALUE), callback);
+                readBatch(archiveEpoch, Math.clamp(2L * byteLimit, 1, Integer.MAX_VALUE), pacer, callback);
             } else {
                 boolean isTruncated = isPartial || positions.size() >= TARGET_OUTCOMES_PER_BATCH;
                 if (!isTruncated) {

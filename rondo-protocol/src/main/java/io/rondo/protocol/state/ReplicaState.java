@@ -321,7 +321,7 @@ public final class ReplicaState {
                 unreplicatedById.put(whole.id(), whole);
             }
         }
-        readParts(positions, chunkCount * settings.chunkBytes(), parts -> {
+        readParts(positions, chunkCount * settings.chunkBytes(), () -> {}, parts -> {
             List<StoreOutcome> unreplicated = parts.stream()
                     .map(TokenOutcome::id)
                     .distinct()
@@ -334,15 +334,20 @@ public final class ReplicaState {
 
     /** Reads applied parts from the journal: those at a prefix of {@code positions} that fits one message. */
     public void readParts(long[] positions, Consumer<List<TokenOutcome>> callback) {
-        readParts(positions, settings.chunkBytes(), callback);
+        readParts(positions, settings.chunkBytes(), () -> {}, callback);
     }
 
-    public void readParts(long[] positions, int byteLimit, Consumer<List<TokenOutcome>> callback) {
+    /** {@code pacer} runs before each record, on the thread that reads it. */
+    public void readParts(long[] positions, int byteLimit, Runnable pacer, Consumer<List<TokenOutcome>> callback) {
         if (positions.length == 0) {
             callback.accept(List.of());
             return;
         }
-        outbox.runAfterSync(() -> journal.read(positions, byteLimit, JournalRecords::decodeApplied, callback));
+        Journal.RecordDecoder<TokenOutcome> decoder = (position, records) -> {
+            pacer.run();
+            return JournalRecords.decodeApplied(position, records);
+        };
+        outbox.runAfterSync(() -> journal.read(positions, byteLimit, decoder, callback));
     }
 
     // Transactions

@@ -52,8 +52,8 @@ final class Archiver {
         long maxSequenceCount = context.config().options().retentionMicros()
                 / TimeUnit.MICROSECONDS.convert(SEAL_INTERVAL)
                 / MIN_SEGMENTS_PER_RETENTION;
-        startTask("seal", SEAL_INTERVAL, logWriter::sealIntervals);
-        startTask("upload", UPLOAD_INTERVAL, logWriter::uploadSegments);
+        startTask("seal", SEAL_INTERVAL, () -> logWriter.sealIntervals(System.nanoTime() + SEAL_INTERVAL.toNanos()));
+        startTask("upload", UPLOAD_INTERVAL, () -> logWriter.uploadSegments(System.nanoTime() + UPLOAD_INTERVAL.toNanos()));
         startTask(
                 "merge",
                 SEAL_INTERVAL.multipliedBy(SegmentMerger.FAN_IN / 2),
@@ -71,7 +71,7 @@ final class Archiver {
 
     /** Seals and uploads what is due. A node that leaves the cluster may have the only copy of some intervals. */
     void flush() throws InterruptedException {
-        runTask("seal", logWriter::sealIntervals);
+        runTask("seal", () -> logWriter.sealIntervals(System.nanoTime()));
         long deadlineNanos = System.nanoTime() + FLUSH_TIMEOUT.toNanos();
         while (spool.getByteCount() > 0 && System.nanoTime() - deadlineNanos < 0) {
             Thread.sleep(UPLOAD_INTERVAL);
@@ -102,9 +102,10 @@ final class Archiver {
         threads.add(Thread.ofPlatform().name("archive-" + name).daemon().start(() -> {
             try {
                 while (!isStopped) {
+                    long startNanos = System.nanoTime();
                     boolean isSuccessful = runTask(name, task);
                     context.budget().chargeThread();
-                    Thread.sleep(isSuccessful ? interval : interval.plus(INTERVAL));
+                    Thread.sleep(isSuccessful ? interval.minusNanos(System.nanoTime() - startNanos) : interval.plus(INTERVAL));
                 }
             } catch (InterruptedException e) {
                 Thread.currentThread().interrupt();

@@ -20,7 +20,10 @@ import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 
-/** Moves final outcomes from the engines' journals to the spool, and from there to the store. Each direction has its own thread. */
+/**
+ * Moves final outcomes from the engines' journals to the spool, and from there to the store. Each direction has its own thread,
+ * which pauses for the event loops only until its next pass is due, because a log that falls behind gets a gap.
+ */
 final class LogWriter {
     private static final int BATCH_BYTES = 2 << 20;
     private static final int TARGET_SEGMENT_BYTES = 8 << 20;
@@ -41,7 +44,7 @@ final class LogWriter {
     }
 
     /** Seals every interval that is due. While the spool is full, they stay in the journal, up to its history limit. */
-    synchronized void sealIntervals() throws IOException {
+    synchronized void sealIntervals(long deadlineNanos) throws IOException {
         BitSet pendingLoops = new BitSet();
         pendingLoops.set(0, loopCount);
         while (!pendingLoops.isEmpty()) {
@@ -51,46 +54,52 @@ final class LogWriter {
                 throw new IOException("the spool is full at " + spoolBytes
                         + " bytes; the archive gets a gap once the journal has grown by history_bytes");
             }
-            sealSegment(pendingLoops);
+            sealSegment(pendingLoops, createPacer(deadlineNanos));
         }
     }
 
-    void uploadSegments() throws IOException {
-        for (List<LogInterval> intervals = spool.uploadOldestSegment();
+    void uploadSegments(long deadlineNanos) throws IOException {
+        Runnable pacer = createPacer(deadlineNanos);
+        for (List<LogInterval> intervals = spool.uploadOldestSegment(pacer);
                 intervals != null;
-                intervals = spool.uploadOldestSegment()) {
+                intervals = spool.uploadOldestSegment(pacer)) {
             runOnOwners(intervals, (source, own) -> source.announceArchived(archiveEpoch, own));
         }
     }
 
+    private Runnable createPacer(long deadlineNanos) {
+        return () -> context.budget().pauseIfDueBefore(deadlineNanos);
+    }
+
     /** Takes one batch from each loop, because a second would repeat the intervals of the first. */
-    private void sealSegment(BitSet pendingLoops) throws IOException {
+    private void sealSegment(BitSet pendingLoops, Runnable pacer) throws IOException {
         Map<LogInterval, byte[]> contentsByInterval = new HashMap<>();
         long byteCount = 0;
         for (int count = 0; count < loopCount && byteCount < TARGET_SEGMENT_BYTES; count++) {
             nextLoopIndex = (nextLoopIndex + 1) % loopCount;
             if (pendingLoops.get(nextLoopIndex)) {
-                LogBatch batch = readBatch(nextLoopIndex);
+                LogBatch batch = readBatch(nextLoopIndex, pacer);
                 pendingLoops.set(nextLoopIndex, batch.isTruncated());
                 for (LogSlice slice : batch.toSlices(context.archive().getRanges())) {
                     byte[] contents = ExtentCodec.encodeEntries(slice.entries());
                     contentsByInterval.put(slice.interval(), contents);
                     byteCount += contents.length;
+                    pacer.run();
                 }
             }
         }
         if (!contentsByInterval.isEmpty()) {
-            spool.addSegment(contentsByInterval, sampleClock());
+            spool.addSegment(contentsByInterval, sampleClock(), pacer);
             runOnOwners(contentsByInterval.keySet(), (source, own) -> source.markSealed(archiveEpoch, own));
         }
     }
 
-    private LogBatch readBatch(int loopIndex) throws IOException {
+    private LogBatch readBatch(int loopIndex, Runnable pacer) throws IOException {
         CompletableFuture<LogBatch> batch = new CompletableFuture<>();
         context.engines()
                 .runOnLoop(
                         loopIndex,
-                        engine -> engine.getArchiveSource().readBatch(archiveEpoch, BATCH_BYTES, batch::complete));
+                        engine -> engine.getArchiveSource().readBatch(archiveEpoch, BATCH_BYTES, pacer, batch::complete));
         return BlockingCalls.awaitResult(batch);
     }
 

@@ -59,7 +59,7 @@ final class Spool {
         return byteCount.get();
     }
 
-    void addSegment(Map<LogInterval, byte[]> contentsByInterval, ClockSample clockSample) throws IOException {
+    void addSegment(Map<LogInterval, byte[]> contentsByInterval, ClockSample clockSample, Runnable pacer) throws IOException {
         String key = new SegmentKey(stream, nextSequence, nextSequence).toString();
         Path temporaryFile = directory.resolve(TEMPORARY_FILE);
         try (ObjectWriter writer = new ObjectWriter(archive, temporaryFile)) {
@@ -67,6 +67,7 @@ final class Spool {
                     .sorted(LogInterval.ORDER)
                     .toList()) {
                 writer.addExtent(interval, requireNonNull(contentsByInterval.get(interval)));
+                pacer.run();
             }
             writer.finishObject(key, List.of(clockSample));
         }
@@ -81,7 +82,7 @@ final class Spool {
      * @throws UnreadableObjectException after deleting a segment that this node's disk has damaged
      */
     @Nullable
-    List<LogInterval> uploadOldestSegment() throws IOException {
+    List<LogInterval> uploadOldestSegment(Runnable pacer) throws IOException {
         ObjectStore.StoredObject segment = segments.peek();
         if (segment == null) {
             return null;
@@ -91,7 +92,7 @@ final class Spool {
         byte[] contents = DurableFiles.exists(file) ? Files.readAllBytes(file) : new byte[0];
         ObjectIndex index;
         try {
-            index = ObjectIndex.verifyObject(archive, segment.key(), contents);
+            index = ObjectIndex.verifyObject(archive, segment.key(), contents, pacer);
         } catch (UnreadableObjectException e) {
             removeSegment(segment);
             throw new UnreadableObjectException(segment.key(), file + " is missing or damaged, and was not uploaded");

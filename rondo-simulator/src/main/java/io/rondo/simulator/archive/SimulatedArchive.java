@@ -148,6 +148,7 @@ public final class SimulatedArchive {
         source.readBatch(
                 archiveEpoch,
                 (int) random.nextLogUniform(10, 100_000),
+                () -> {},
                 batch -> runLater(loop, _ -> {
                     if (!batch.intervals().isEmpty()) {
                         environment.trace().log(loop, "seals", batch.intervals());

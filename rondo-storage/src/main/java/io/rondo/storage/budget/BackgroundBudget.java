@@ -73,6 +73,11 @@ public final class BackgroundBudget {
         meters.get().finishSliceIfDue(Double.MAX_VALUE);
     }
 
+    /** The same for work that must not fall behind. It pauses like a task until {@code deadlineNanos}, and then no more. */
+    public void pauseIfDueBefore(long deadlineNanos) {
+        meters.get().finishSliceIfDue(System.nanoTime() - deadlineNanos < 0 ? MAX_TASK_PAUSE_RATIO : 0);
+    }
+
     /** Counts the CPU time of the calling thread since its previous call, for work that sets its own pace. */
     public void chargeThread() {
         meters.get().finishSlice(0);
