@@ -171,7 +171,10 @@ final class ChangesCommand implements Callable<Integer> {
             }
             return new FeedOptions(
                             location,
-                            tables.stream().map(table -> TableSelection.Name.parse(table.strip()).toString()).collect(Collectors.toSet()))
+                            tables.stream()
+                                    .map(table -> TableSelection.Name.parse(table.strip())
+                                            .toString())
+                                    .collect(Collectors.toSet()))
                     .withKeyFile(keyFile.getPath())
                     .withShard(Integer.parseInt(fields.group(1)), Integer.parseInt(fields.group(2)));
         } catch (IllegalArgumentException e) {

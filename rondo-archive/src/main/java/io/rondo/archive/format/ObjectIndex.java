@@ -35,7 +35,8 @@ public record ObjectIndex(List<ClockSample> clockSamples, List<Integer> blockLen
     }
 
     /** Returns the index of the object {@code contents}, after checking all its blocks. {@code pacer} runs after each. */
-    public static ObjectIndex verifyObject(Archive archive, String key, byte[] contents, Runnable pacer) throws IOException {
+    public static ObjectIndex verifyObject(Archive archive, String key, byte[] contents, Runnable pacer)
+            throws IOException {
         ByteSource source = (offset, length) -> Arrays.copyOfRange(contents, (int) offset, (int) offset + length);
         ObjectIndex index = read(archive, new ObjectStore.StoredObject(key, contents.length), source);
         long offset = 0;

@@ -9,8 +9,7 @@ public final class KeyFileOption {
     @Option(
             names = "--key-file",
             paramLabel = "FILE",
-            description =
-                    "The archive's encryption key, from 'openssl rand -hex 32'. Nodes read it at this path too.")
+            description = "The archive's encryption key, from 'openssl rand -hex 32'. Nodes read it at this path too.")
     private @Nullable Path file;
 
     /** Absolute, or empty for no encryption. */

@@ -53,7 +53,10 @@ final class Archiver {
                 / TimeUnit.MICROSECONDS.convert(SEAL_INTERVAL)
                 / MIN_SEGMENTS_PER_RETENTION;
         startTask("seal", SEAL_INTERVAL, () -> logWriter.sealIntervals(System.nanoTime() + SEAL_INTERVAL.toNanos()));
-        startTask("upload", UPLOAD_INTERVAL, () -> logWriter.uploadSegments(System.nanoTime() + UPLOAD_INTERVAL.toNanos()));
+        startTask(
+                "upload",
+                UPLOAD_INTERVAL,
+                () -> logWriter.uploadSegments(System.nanoTime() + UPLOAD_INTERVAL.toNanos()));
         startTask(
                 "merge",
                 SEAL_INTERVAL.multipliedBy(SegmentMerger.FAN_IN / 2),
@@ -105,7 +108,10 @@ final class Archiver {
                     long startNanos = System.nanoTime();
                     boolean isSuccessful = runTask(name, task);
                     context.budget().chargeThread();
-                    Thread.sleep(isSuccessful ? interval.minusNanos(System.nanoTime() - startNanos) : interval.plus(INTERVAL));
+                    Thread.sleep(
+                            isSuccessful
+                                    ? interval.minusNanos(System.nanoTime() - startNanos)
+                                    : interval.plus(INTERVAL));
                 }
             } catch (InterruptedException e) {
                 Thread.currentThread().interrupt();

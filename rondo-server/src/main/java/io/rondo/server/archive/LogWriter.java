@@ -99,7 +99,8 @@ final class LogWriter {
         context.engines()
                 .runOnLoop(
                         loopIndex,
-                        engine -> engine.getArchiveSource().readBatch(archiveEpoch, BATCH_BYTES, pacer, batch::complete));
+                        engine ->
+                                engine.getArchiveSource().readBatch(archiveEpoch, BATCH_BYTES, pacer, batch::complete));
         return BlockingCalls.awaitResult(batch);
     }
 

@@ -59,7 +59,8 @@ final class Spool {
         return byteCount.get();
     }
 
-    void addSegment(Map<LogInterval, byte[]> contentsByInterval, ClockSample clockSample, Runnable pacer) throws IOException {
+    void addSegment(Map<LogInterval, byte[]> contentsByInterval, ClockSample clockSample, Runnable pacer)
+            throws IOException {
         String key = new SegmentKey(stream, nextSequence, nextSequence).toString();
         Path temporaryFile = directory.resolve(TEMPORARY_FILE);
         try (ObjectWriter writer = new ObjectWriter(archive, temporaryFile)) {
