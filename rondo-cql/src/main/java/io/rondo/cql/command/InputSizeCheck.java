@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class InputSizeCheck implements Callback<ReadResult> {
     /** So few rows are not worth a round trip. */
-    private static final int MAX_UNMEASURED_SPANS = 64;
+    public static final int MAX_UNMEASURED_SPANS = 64;
 
     /** So many rows of one token fit a message between nodes, which has 256 MiB, whatever their size. */
     private static final int MAX_ROWS_PER_MESSAGE = 15;

@@ -62,7 +62,10 @@ final class EntryEditor {
         }
         hasMetHold |= isLive(buffer.get(keys.getFirst()));
         byte[] ownerKey = layout.getIndex().isUnique() ? findOwnerKey(layout, entry.key()) : null;
-        if (ownerKey != null && !Arrays.equals(ownerKey, entry.rowKey()) && requireKeys(List.of(ownerKey))) {
+        // No command of a batch can have declared an owner that the batch itself has written.
+        if (ownerKey != null
+                && !Arrays.equals(ownerKey, entry.rowKey())
+                && (buffer.isWritten(ownerKey) || requireKeys(List.of(ownerKey)))) {
             Entry ownerEntry = createEntry(layout, ownerKey, buffer.get(ownerKey));
             if (ownerEntry != null && ownerEntry.hasKey(entry.key())) {
                 return ownerKey;

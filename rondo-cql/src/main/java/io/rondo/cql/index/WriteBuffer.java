@@ -69,6 +69,11 @@ final class WriteBuffer implements Workspace {
     }
 
     @Override
+    public boolean isWritten(byte[] key) {
+        return workspace.isWritten(key);
+    }
+
+    @Override
     public Page scan(Span span) {
         return recordRows(span, workspace.scan(span));
     }

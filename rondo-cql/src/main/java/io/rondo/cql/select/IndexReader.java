@@ -38,8 +38,8 @@ final class IndexReader implements Callback<ReadResult> {
     private static final int MAX_CHUNK_ENTRY_BYTES = 256 << 10;
     private static final int GROWTH_FACTOR = 4;
 
-    /** After so many reads that have met new entries, the query places an {@link InsertHold}. */
-    private static final int MAX_UNHELD_CONFLICT_COUNT = 2;
+    /** After so many reads that have met new entries, the query places an {@link InsertHold}, which multiplies the work of writers. */
+    private static final int MAX_UNHELD_CONFLICT_COUNT = 8;
 
     private static final int MAX_ATTEMPT_COUNT = 64;
 
@@ -145,7 +145,8 @@ final class IndexReader implements Callback<ReadResult> {
                     continueWith(result -> consumeUniqueRow(references, rowSpans, result)));
             return;
         }
-        spans = Stream.concat(Stream.of(getEntrySpan()), rowSpans.stream()).toList();
+        spans = Stream.concat(Stream.of(getEntrySpan()), addFormerRows(rowSpans).stream())
+                .toList();
         if (isSmallSnapshot()) {
             takeSnapshot();
         } else {
@@ -154,6 +155,17 @@ final class IndexReader implements Callback<ReadResult> {
                     : (long) spans.size() * SnapshotReader.RESERVED_BYTES_PER_TOKEN;
             execution.getMemoryMeter().reserveReadBytes(byteCount, this::checkSizeAndTakeSnapshot);
         }
+    }
+
+    /** A value often returns to a row that has had it, so a repeated snapshot keeps the rows of the last, while those need no size check. */
+    private List<Span> addFormerRows(List<Span> rowSpans) {
+        if (conflictCount == 0 || hasLargeRows) {
+            return rowSpans;
+        }
+        List<Span> allSpans = new ArrayList<>(rowSpans);
+        spans.stream().skip(1).forEach(allSpans::add);
+        Span.sortAndDeduplicate(allSpans);
+        return allSpans.size() < InputSizeCheck.MAX_UNMEASURED_SPANS ? allSpans : rowSpans;
     }
 
     /** A row that has a unique value is the only one at the time of its read, so that needs no snapshot. */

@@ -223,6 +223,39 @@ class IndexTest {
     }
 
     @Test
+    void ownerThatTheBatchHasWrittenNeedsNoSecondAttempt() {
+        database.startBatch();
+        session.run("INSERT INTO players (id, name) VALUES (1, 'ann')");
+        session.assertInvalid("INSERT INTO players (id, name) VALUES (2, 'ann')", "violates the unique index");
+        session.run("DELETE FROM players WHERE id = 1");
+        session.run("INSERT INTO players (id, name) VALUES (3, 'ann')");
+
+        assertThat(database.getCommands())
+                .filteredOn(IndexedCommand.class::isInstance)
+                .hasSize(4);
+        assertThat(session.run("SELECT id FROM players WHERE name = 'ann'")).containsExactly("3");
+    }
+
+    @Test
+    void valueThatKeepsMovingBetweenTwoRowsIsFoundInTheSecondSnapshot() {
+        session.run("INSERT INTO inventory (player, item, kind) VALUES (0, 7, 'sword')");
+        tradeBeforeEachCommand(0);
+
+        assertThat(session.run("SELECT player FROM inventory WHERE kind = 'sword'"))
+                .containsExactly("0");
+        assertThat(database.getCommands()).filteredOn(Command::isReadOnly).hasSize(2);
+    }
+
+    private void tradeBeforeEachCommand(int seller) {
+        database.runBeforeNextCommand(() -> {
+            session.run(("BEGIN BATCH DELETE FROM inventory WHERE player = %d AND item = 7;"
+                            + " INSERT INTO inventory (player, item, kind) VALUES (%d, 7, 'sword'); APPLY BATCH")
+                    .formatted(seller, 1 - seller));
+            tradeBeforeEachCommand(1 - seller);
+        });
+    }
+
+    @Test
     void rowThatMovesBetweenTheTwoReadsIsFound() {
         session.run("INSERT INTO players (id, guild) VALUES (0, 5)");
         database.runBeforeNextCommand(

@@ -53,6 +53,8 @@ public final class CheckedDatabase implements Database, Clock, LocalExpiry.Repli
     private final Map<Long, Long> committedMicrosByToken = new HashMap<>();
     private final List<Command> commands = new ArrayList<>();
     private final Map<Long, NavigableMap<byte[], byte[]>> snapshots = new HashMap<>();
+    private final Set<byte[]> batchKeys = new TreeSet<>(Keys.ORDER);
+    private boolean isBatching;
     private long nowMicros = Instant.parse("2027-01-01T00:00:00Z").toEpochMilli() * 1000;
     private long calendarOffsetMicros;
     private long timestampLeadMicros;
@@ -78,6 +80,11 @@ public final class CheckedDatabase implements Database, Clock, LocalExpiry.Repli
     /** Refuses each command that has a limit on its input, as an engine does above that limit. */
     public void setInputOversized(boolean isOversized) {
         isInputOversized = isOversized;
+    }
+
+    /** Lets each further command see the keys that the others have written, as in one batch. */
+    public void startBatch() {
+        isBatching = true;
     }
 
     public void reportLargeRows() {
@@ -370,8 +377,13 @@ public final class CheckedDatabase implements Database, Clock, LocalExpiry.Repli
         }
 
         @Override
+        public boolean isWritten(byte[] key) {
+            return batchKeys.contains(key);
+        }
+
+        @Override
         public byte[] get(byte[] key) {
-            assertThat(readStarts.contains(key))
+            assertThat(readStarts.contains(key) || isWritten(key))
                     .as("the key is a declared read")
                     .isTrue();
             byte[] value = rows.get(key);
@@ -427,6 +439,9 @@ public final class CheckedDatabase implements Database, Clock, LocalExpiry.Repli
                 assertThat(Keys.getToken(interval.end())).isEqualTo(Keys.getToken(interval.key()));
             }
             write.applyTo(rows);
+            if (isBatching) {
+                batchKeys.add(write.key());
+            }
         }
     }
 }

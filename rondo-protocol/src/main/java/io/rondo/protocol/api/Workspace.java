@@ -14,6 +14,11 @@ import org.jspecify.annotations.Nullable;
 public interface Workspace {
     byte @Nullable [] get(byte[] key);
 
+    /** Whether an earlier command of the batch has written {@code key}, which {@link #get} then reads without a declaration. */
+    default boolean isWritten(byte[] key) {
+        return false;
+    }
+
     /** Reads {@code span}, which is one of the command's declared reads. */
     Page scan(Span span);
 

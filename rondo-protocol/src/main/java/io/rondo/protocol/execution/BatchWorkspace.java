@@ -160,6 +160,11 @@ final class BatchWorkspace implements Workspace {
     }
 
     @Override
+    public boolean isWritten(byte[] key) {
+        return keyWrites.containsKey(key);
+    }
+
+    @Override
     public Page scan(Span span) {
         span.selectFrom(keyWrites).values().forEach(write -> write.applyTo(rows));
         return span.readFrom(rows);
