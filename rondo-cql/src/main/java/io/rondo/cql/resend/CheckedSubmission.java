@@ -82,7 +82,7 @@ final class CheckedSubmission implements Callback<byte[]> {
         }
         waivedSuspicions = getInitialWaivers();
         readsDeletedRows = hint != null || frame.retry != null;
-        if (hint == null || frame.retry != null) {
+        if (hint == null || !frame.needsResponseCheck()) {
             submitCommand();
         } else {
             resolveHint(hint);
@@ -124,7 +124,7 @@ final class CheckedSubmission implements Callback<byte[]> {
         boolean isLastAttempt = retry.challengeCount()
                 >= (frame.getAgeMicros() <= MAX_PROMPT_MICROS ? MAX_CHALLENGE_COUNT : MAX_DELAYED_CHALLENGE_COUNT);
         return waivers
-                | RESPONSE_SUSPICIONS
+                | (frame.needsResponseCheck() ? Suspicion.NONE : RESPONSE_SUSPICIONS)
                 | FORGOTTEN.getMask()
                 | DUPLICATE.getMaskIf(write.updatesCounter())
                 | (retry.isPlausible() ? CUMULATIVE.getMask() | LATE.getMask() : Suspicion.NONE)
@@ -300,7 +300,7 @@ final class CheckedSubmission implements Callback<byte[]> {
             int suspicions, Finding.@Nullable Suspected finding, List<CoordinatorId> witnesses, ResponseStatus status) {
         if (frame.channel.isClosed) {
             frame.refuse("its connection has closed");
-        } else if (frame.retry == null && mayBeResend(status)) {
+        } else if (frame.needsResponseCheck() && mayBeResend(status)) {
             frame.challengeFirstAttempt(finding);
         } else if ((suspicions & ~RESPONSE_SUSPICIONS) == SUPERSEDED.getMask()) {
             resolveSupersededBatch();

@@ -204,6 +204,11 @@ public final class GuardedWrite {
         return has(DriverTrait.RESENDS_WITH_NEW_TIMESTAMP) || followsUnpreparedBatch;
     }
 
+    /** Whether no challenge has excluded a resend. {@code UNPREPARED} excludes none, and the first copy can run until its retry arrives. */
+    boolean needsResponseCheck() {
+        return retry == null || (!retry.mayFollowTimeout() && has(DriverTrait.RESENDS_WITH_NEW_TIMESTAMP));
+    }
+
     /** Whether a challenge cannot show that the driver still waits for this write. */
     public boolean isRetriedIfAbandoned() {
         return has(DriverTrait.RETRIES_ABANDONED_REQUEST)

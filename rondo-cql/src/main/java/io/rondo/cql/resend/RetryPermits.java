@@ -42,13 +42,14 @@ final class RetryPermits {
             End end) {}
 
     /**
-     * A write that may be a retry, and so would not be retried after another timeout.
+     * A write that may be a retry.
      *
      * @param isPlausible false if it may just as well be a copy that the driver sent before it got the challenge
+     * @param mayFollowTimeout whether a challenge may have been a timeout, so that the write would not be retried after another
      * @param timestampStepMicros by how much its driver timestamp exceeds that of the challenged write
      * @param challengedState the {@link Finding.Suspected#state} of the last challenge, or {@link Finding#NO_STATE}
      */
-    record Retry(boolean isPlausible, long timestampStepMicros, int challengedState, int challengeCount) {
+    record Retry(boolean isPlausible, boolean mayFollowTimeout, long timestampStepMicros, int challengedState, int challengeCount) {
         boolean hasSameTimestamp() {
             return timestampStepMicros == 0;
         }
@@ -71,7 +72,7 @@ final class RetryPermits {
     /** The timestamps of different threads can be so far out of order, if their clock has milliseconds only. */
     private static final long TIMESTAMP_RESOLUTION_MICROS = 1000;
 
-    private static final Retry IMPLAUSIBLE_RETRY = new Retry(false, 0, Finding.NO_STATE, 0);
+    private static final Retry IMPLAUSIBLE_RETRY = new Retry(false, true, 0, Finding.NO_STATE, 0);
 
     /** Each list is guarded by the map's lock of its key, and has the oldest permit first. */
     private final Map<Long, List<Slot>> slotsByWrite = new ConcurrentHashMap<>();
@@ -114,6 +115,7 @@ final class RetryPermits {
     private static @Nullable Retry usePermit(List<Slot> slots, ClientChannel channel, long driverTimestamp) {
         Slot match = null;
         boolean mayBeRetry = false;
+        boolean mayFollowTimeout = false;
         for (Slot slot : slots) {
             Permit permit = slot.permit;
             // A driver with a client ID is the same on another connection of its pool.
@@ -122,6 +124,7 @@ final class RetryPermits {
                 continue;
             }
             mayBeRetry = true;
+            mayFollowTimeout |= permit.end() != End.FIRST_USE;
             if (permit.channel().preparationCount.get() - permit.minPreparationCount() >= 0
                     && (driverTimestamp == permit.driverTimestamp()
                             || !isLower(driverTimestamp, permit.minRenewedTimestamp()))) {
@@ -138,7 +141,7 @@ final class RetryPermits {
         Permit permit = match.permit;
         int challengeCount = match.isUsed ? 1 : permit.challengeCount();
         match.isUsed = true;
-        return new Retry(true, driverTimestamp - permit.driverTimestamp(), permit.state(), challengeCount);
+        return new Retry(true, mayFollowTimeout, driverTimestamp - permit.driverTimestamp(), permit.state(), challengeCount);
     }
 
     /** The oldest unused permit matches, unless a newer one has exactly the timestamp of the write. */

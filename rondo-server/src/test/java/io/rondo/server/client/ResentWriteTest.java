@@ -196,6 +196,29 @@ class ResentWriteTest {
                 .isInstanceOf(ReadTimeout.class);
     }
 
+    /** The driver has lost the stalled connection, and resent the second append on the healthy one. */
+    @Test
+    void retryOfAChallengedResendOfJavaDoesNotRepeatTheAppendOfItsEarlierCopy() throws IOException {
+        connectDriver(JAVA);
+        healthy.query("CREATE TABLE ks.lists (k int PRIMARY KEY, v list<int>)");
+        String append = "UPDATE ks.lists SET v = v + [0] WHERE k = 1";
+        byte[] id = prepareStatement(stalled, append);
+        assertThat(healthy.call(createBatch(prepareStatement(healthy, append), 1000)))
+                .isInstanceOf(Result.class);
+        assertThat(readValues()).as("the read that acknowledges that response").isEmpty();
+        assertThat(stalled.call(createBatch(id, 2000))).isInstanceOf(Unprepared.class);
+        prepareStatement(stalled, append);
+        assertThat(healthy.call(createBatch(id, 4000))).isInstanceOf(Unprepared.class);
+        assertThat(stalled.call(createBatch(id, 3000))).isInstanceOf(Result.class);
+
+        assertThat(healthy.call(createBatch(prepareStatement(healthy, append), 5000)))
+                .as("an error that a resend does not retry")
+                .isInstanceOf(ReadTimeout.class);
+        assertThat(healthy.call(createBatch(id, 6000)))
+                .as("the retry of a new write")
+                .isInstanceOf(Result.class);
+    }
+
     @Test
     void batchOfGocqlWithASlowClockApplies() throws IOException {
         connectDriver(GOCQL);
