@@ -305,12 +305,16 @@ public final class Resolver {
                                 && !isExecutingAtCoordinator(resolution)));
     }
 
-    /** A recovery would invalidate an ordered transaction, which its coordinator does by itself if the execution cannot finish. */
+    /**
+     * A recovery would invalidate an ordered transaction, which its coordinator does by itself if the execution cannot finish. The
+     * transaction's timestamp may be far ahead of this clock, so the duration of the wait also shows that its coordinator has stopped.
+     */
     private boolean isExecutingAtCoordinator(Resolution resolution) {
         TxnState txn = state.findTxn(resolution.id);
         return txn != null
                 && txn.getOrder() != null
                 && txn.getPromised().isZero()
+                && scheduler.getNowMicros() - resolution.startMicros < settings.getProposalLifetimeMicros()
                 && takeover.isCoordinatorExecuting(resolution.id, resolution.token);
     }
 

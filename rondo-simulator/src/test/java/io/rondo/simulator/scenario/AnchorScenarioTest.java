@@ -8,7 +8,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rondo.protocol.host.Event;
 import io.rondo.protocol.message.Accept;
+import io.rondo.protocol.message.Vote;
 import io.rondo.protocol.ring.NodeSet;
+import io.rondo.simulator.workload.Operation;
+import io.rondo.testing.KnownBug;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -37,6 +40,36 @@ class AnchorScenarioTest {
         scenario.awaitSuccess(scenario.append(2, TOKEN_A, TOKEN_A + 1));
         IntStream.rangeClosed(0, BUYER_COUNT)
                 .forEach(index -> scenario.awaitSuccess(scenario.read(3, TOKEN_A + index)));
+        scenario.finish();
+    }
+
+    @Test
+    void dropOutlivesAnOutageDuringItsFirstPurchase() {
+        Interception votes = scenario.block(Packets.ofType(Vote.class));
+        scenario.append(7, TOKEN_A, TOKEN_B);
+        scenario.runUntil(() -> votes.getPayloads().size() >= 6);
+        IntStream.of(4, 5, 6, 7).forEach(scenario::crash);
+        scenario.healNetwork();
+
+        Operation.Answer answer = scenario.awaitAnswer(scenario.read(3, TOKEN_A));
+
+        KnownBug.expectFailure("K11", () -> assertThat(answer).isInstanceOf(Operation.Answer.RowsRead.class));
+    }
+
+    /** Node 7 sends no restart notice, and the replicas' clocks never reach the timestamps of its transactions. */
+    @Test
+    void dropOutlivesTheRestartOfACoordinatorWithAFastClock() {
+        scenario.refuseForwardedCommands();
+        scenario.getMachine(7).setClockOffsetMicros(86_400 * SECOND);
+        Interception outcomes = scenario.block(packet ->
+                packet.payload() instanceof Accept accept && accept.value().outcome() != null);
+        submitPurchases(7);
+        scenario.runUntil(outcomes::hasPackets);
+        scenario.restart(7);
+        outcomes.remove();
+        scenario.runFor(15 * SECOND);
+
+        scenario.awaitSuccess(scenario.append(2, TOKEN_A));
         scenario.finish();
     }
 
