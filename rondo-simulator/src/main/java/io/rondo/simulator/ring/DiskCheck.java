@@ -20,6 +20,7 @@ import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -184,9 +185,9 @@ final class DiskCheck implements RollbackCheck.Host {
 
     private void scheduleOperator() {
         schedule(OPERATOR_INTERVAL_MICROS, () -> {
-            Set<Integer> peerIds = check.listMissingPeerIds();
-            if (machine.findRestoredCopy() == null
-                    && peerIds.stream().anyMatch(peerId -> findCheck(getState().getNode(peerId)) == null)) {
+            // The engines report their awaited peers asynchronously, so one may have left the ring since.
+            Stream<Node> peers = check.listMissingPeerIds().stream().flatMap(peerId -> Stream.ofNullable(getState().findNode(peerId)));
+            if (machine.findRestoredCopy() == null && peers.anyMatch(peer -> findCheck(peer) == null)) {
                 cluster.countEvent(RingEvent.DISK_CONFIRMED, 1);
                 check.confirmDisk();
             } else if (!isFinished) {
