@@ -91,7 +91,7 @@ class TtlStartTest {
     }
 
     @ParameterizedTest
-    @ValueSource(longs = {170_000, 400_000, 900_000})
+    @ValueSource(longs = {130_000, 170_000, 400_000, 900_000})
     void nodeOnASlowLinkStartsATtlOnceItsTimeHasPassedTheArrival(long oneWayMicros) {
         cluster.minDelayMicros = cluster.maxDelayMicros = oneWayMicros;
         FakeNode joiner = cluster.addNodes(1, 3).getFirst();

@@ -49,7 +49,12 @@ final class RetryPermits {
      * @param timestampStepMicros by how much its driver timestamp exceeds that of the challenged write
      * @param challengedState the {@link Finding.Suspected#state} of the last challenge, or {@link Finding#NO_STATE}
      */
-    record Retry(boolean isPlausible, boolean mayFollowTimeout, long timestampStepMicros, int challengedState, int challengeCount) {
+    record Retry(
+            boolean isPlausible,
+            boolean mayFollowTimeout,
+            long timestampStepMicros,
+            int challengedState,
+            int challengeCount) {
         boolean hasSameTimestamp() {
             return timestampStepMicros == 0;
         }
@@ -141,7 +146,8 @@ final class RetryPermits {
         Permit permit = match.permit;
         int challengeCount = match.isUsed ? 1 : permit.challengeCount();
         match.isUsed = true;
-        return new Retry(true, mayFollowTimeout, driverTimestamp - permit.driverTimestamp(), permit.state(), challengeCount);
+        return new Retry(
+                true, mayFollowTimeout, driverTimestamp - permit.driverTimestamp(), permit.state(), challengeCount);
     }
 
     /** The oldest unused permit matches, unless a newer one has exactly the timestamp of the write. */

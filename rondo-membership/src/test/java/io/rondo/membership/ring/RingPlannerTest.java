@@ -11,7 +11,6 @@ import io.rondo.membership.state.Node;
 import io.rondo.protocol.api.Register;
 import io.rondo.protocol.ring.NodeSet;
 import io.rondo.protocol.ring.Ranges;
-import it.unimi.dsi.fastutil.ints.Int2DoubleMap;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -185,17 +184,8 @@ class RingPlannerTest {
         assertThat(countZones(state, metadataReplicas)).isEqualTo(Math.min(metadataReplicas.size(), zones.size()));
         Map<Integer, Long> counts = ring.countRanges();
         for (List<Node> zone : zones.values()) {
-            Int2DoubleMap shares = new ZoneQuota(
-                            Owner.listOwners(zone),
-                            zone.stream()
-                                    .mapToInt(node -> counts.get(node.id()).intValue())
-                                    .sum(),
-                            RANGE_COUNT)
-                    .computeShares();
-            assertThat(zone)
-                    .as("%s", counts)
-                    .allMatch(node ->
-                            Math.abs(counts.get(node.id()) - shares.get(node.id())) <= 0.1 * shares.get(node.id()));
+            assertProportionalToWeights(
+                    zone, zone.stream().mapToLong(node -> counts.get(node.id())).sum(), counts);
         }
         if (hasIndependentZones(ring)) {
             assertThat(ring.replan(ring.nodes()).goals().equals(ring.goals()))
@@ -205,6 +195,26 @@ class RingPlannerTest {
         assertThat(ClusterStateCodec.decode(new Register.Value(1, ClusterStateCodec.encode(state)))
                         .equals(state))
                 .isTrue();
+    }
+
+    /** {@code nodes} share {@code replicaCount} replicas. The part of a share above {@code RANGE_COUNT} goes to the other nodes. */
+    private static void assertProportionalToWeights(List<Node> nodes, long replicaCount, Map<Integer, Long> counts) {
+        double weightSum =
+                nodes.stream().mapToDouble(node -> node.descriptor().weight()).sum();
+        for (Node node : nodes) {
+            if (replicaCount * node.descriptor().weight() / weightSum > RANGE_COUNT) {
+                assertThat(counts.get(node.id())).as("%s", counts).isCloseTo(RANGE_COUNT, withinPercentage(10));
+                assertProportionalToWeights(
+                        nodes.stream().filter(other -> other.id() != node.id()).toList(),
+                        replicaCount - RANGE_COUNT,
+                        counts);
+                return;
+            }
+        }
+        assertThat(nodes)
+                .allSatisfy(node -> assertThat((double) counts.get(node.id()))
+                        .as("%s", counts)
+                        .isCloseTo(replicaCount * node.descriptor().weight() / weightSum, withinPercentage(10)));
     }
 
     private static boolean hasIndependentZones(PlannedRing ring) {

@@ -186,7 +186,8 @@ final class DiskCheck implements RollbackCheck.Host {
     private void scheduleOperator() {
         schedule(OPERATOR_INTERVAL_MICROS, () -> {
             // The engines report their awaited peers asynchronously, so one may have left the ring since.
-            Stream<Node> peers = check.listMissingPeerIds().stream().flatMap(peerId -> Stream.ofNullable(getState().findNode(peerId)));
+            Stream<Node> peers = check.listMissingPeerIds().stream()
+                    .flatMap(peerId -> Stream.ofNullable(getState().findNode(peerId)));
             if (machine.findRestoredCopy() == null && peers.anyMatch(peer -> findCheck(peer) == null)) {
                 cluster.countEvent(RingEvent.DISK_CONFIRMED, 1);
                 check.confirmDisk();
