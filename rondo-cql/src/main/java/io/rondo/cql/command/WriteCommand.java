@@ -161,13 +161,9 @@ public final class WriteCommand implements Command {
 
     @Override
     public boolean startsTtl() {
-        for (int index = 0; index < program.mutations().size(); index++) {
-            if (program.mutations().get(index) instanceof Mutation.Update update
-                    && (update.ttlSeconds() > 0 || update.computedTtl() != null)) {
-                return true;
-            }
-        }
-        return false;
+        return program.mutations().stream()
+                .anyMatch(mutation -> mutation instanceof Mutation.Update update
+                        && (update.ttlSeconds() > 0 || update.computedTtl() != null));
     }
 
     @Override

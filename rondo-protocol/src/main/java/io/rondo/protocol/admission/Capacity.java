@@ -114,7 +114,7 @@ public final class Capacity {
             return Bottleneck.ofEngine(Failure.PAUSED);
         } else if (!scheduler.isClusterTimeConfirmed()) {
             return Bottleneck.ofEngine(Failure.CLOCK_UNCONFIRMED);
-        } else if (command.startsTtl() && !scheduler.mayStartTtl()) {
+        } else if (!scheduler.mayStartTtl() && command.startsTtl()) {
             return Bottleneck.ofEngine(Failure.CLOCK_UNSETTLED);
         } else if (memoryGuard.isRowStoreBacklogged()) {
             return Bottleneck.ofEngine(Failure.DISK_BACKLOG);

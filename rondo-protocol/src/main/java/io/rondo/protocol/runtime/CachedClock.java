@@ -3,9 +3,9 @@ package io.rondo.protocol.runtime;
 import io.rondo.protocol.host.Clock;
 import io.rondo.protocol.ring.ClockGaps;
 
-/** Reads the host's monotonic clock only at every 128th call, and after {@link #expireReading}. A request would read it a dozen times. */
+/** Reads the host's monotonic clock only at every 32nd call, and after {@link #expireReading}. A request would read it a dozen times. */
 public final class CachedClock implements Clock {
-    private static final int CALLS_PER_READING = 128;
+    private static final int CALLS_PER_READING = 32;
 
     private final Clock source;
     private ClockGaps gaps = ClockGaps.NONE;

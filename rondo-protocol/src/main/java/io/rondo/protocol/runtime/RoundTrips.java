@@ -257,16 +257,17 @@ public final class RoundTrips {
         if (limitMicros < minTimeoutMicros) {
             return false;
         }
-        int mask = shards.getFullMask();
+        int mask = failureDetector.getResponsiveMask(shards, maxTimeoutMicros / 2);
         for (int index = 0; index < shards.voters().size(); index++) {
             int nodeId = shards.voters().get(index);
-            Peer peer = nodeId == self.getNodeId() ? null : peers.getPeer(nodeId);
-            if (peer != null
-                    && (peer.roundTrip.getTimeoutMicros() > limitMicros || getOverdueMicros(peer) > limitMicros)) {
+            if (nodeId != self.getNodeId()
+                    && Math.max(
+                                    peers.getPeer(nodeId).roundTrip.getTimeoutMicros(),
+                                    getOverdueMicros(peers.getPeer(nodeId)))
+                            > limitMicros) {
                 mask &= ~(1 << index);
             }
         }
-        return shards.hasMajority(mask)
-                && shards.hasMajority(mask & failureDetector.getResponsiveMask(shards, maxTimeoutMicros / 2));
+        return shards.hasMajority(mask);
     }
 }
