@@ -41,6 +41,7 @@ import io.rondo.protocol.message.ProbeReply;
 import io.rondo.protocol.message.Progress;
 import io.rondo.protocol.message.Promise;
 import io.rondo.protocol.message.ReadCommandRows;
+import io.rondo.protocol.message.ReadEarly;
 import io.rondo.protocol.message.ReadRefusal;
 import io.rondo.protocol.message.ReadRows;
 import io.rondo.protocol.message.Recover;
@@ -143,6 +144,7 @@ final class Dispatcher {
                 components.acceptor.reportBlockedRead(sender, readRows);
                 components.rowSource.onReadRows(sender, readRows, Program.ALL_COMMANDS, Command.UNLIMITED_INPUT);
             }
+            case ReadEarly read -> components.rowSource.onReadEarly(sender, read);
             case ReadCommandRows read ->
                 components.rowSource.onReadRows(sender, read.request(), read.commandIndex(), read.maxBytes());
             case OutcomeQuery query -> {

@@ -33,6 +33,7 @@ public final class Batcher {
     private final CommandForwarder forwarder;
     private final Long2ObjectMap<CommandQueue> queuesByToken = new Long2ObjectOpenHashMap<>();
     private int unansweredCount;
+    private long lastSequence;
 
     public Batcher(
             Settings settings,
@@ -92,6 +93,10 @@ public final class Batcher {
 
     public CommandForwarder getForwarder() {
         return forwarder;
+    }
+
+    long createSequence() {
+        return ++lastSequence;
     }
 
     Shards getShards(long token) {

@@ -12,10 +12,11 @@ import io.rondo.protocol.txn.TokenOutcome;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import it.unimi.dsi.fastutil.longs.LongSets;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.stream.LongStream;
 
 /**
@@ -50,8 +51,7 @@ final class CommandQueue implements ProposalListener {
     private final long token;
     private final Kind kind;
 
-    /** Oldest first. */
-    private final ArrayDeque<Request> waiting = new ArrayDeque<>(1);
+    private final Queue<Request> waiting = new PriorityQueue<>(1, Request.AGE_ORDER);
 
     private final List<Proposed> inFlight = new ArrayList<>(1);
     private Scheduler.Timer timer = Scheduler.Timer.NONE;
@@ -73,16 +73,7 @@ final class CommandQueue implements ProposalListener {
     }
 
     void addRequest(Request request) {
-        if (waiting.isEmpty() || waiting.getLast().deadlineMicros <= request.deadlineMicros) {
-            waiting.add(request);
-        } else {
-            List<Request> younger = new ArrayList<>();
-            while (!waiting.isEmpty() && waiting.getLast().deadlineMicros > request.deadlineMicros) {
-                younger.add(waiting.removeLast());
-            }
-            waiting.add(request);
-            waiting.addAll(younger.reversed());
-        }
+        waiting.add(request);
         scheduleFlush();
     }
 
@@ -148,8 +139,7 @@ final class CommandQueue implements ProposalListener {
                 releaseClaims(request);
             } else {
                 request.releaseBytes();
-                waiting.addFirst(request);
-                scheduleFlush();
+                addRequest(request);
             }
         }
     }
@@ -178,7 +168,7 @@ final class CommandQueue implements ProposalListener {
         }
         if (kind == Kind.CONTENDED_GROUP && batcher.contendedTokens.getHomeToken(token) != token) {
             // The group has been merged into another.
-            List<Request> requests = List.copyOf(waiting);
+            List<Request> requests = waiting.stream().sorted(Request.AGE_ORDER).toList();
             waiting.clear();
             requests.forEach(batcher::enqueueRequest);
         }
@@ -276,9 +266,7 @@ final class CommandQueue implements ProposalListener {
                 batch.add(request, anchorToken);
             }
         }
-        while (!excluded.isEmpty()) {
-            waiting.addFirst(excluded.removeLast());
-        }
+        waiting.addAll(excluded);
         return batch.getRequests();
     }
 

@@ -20,6 +20,12 @@ final class ContentionDetector {
     /** So are the tokens that connect this many commands. That takes fewer than about four tokens in use for each of the latest commands. */
     private static final int GROUP_SIZE = 16;
 
+    /**
+     * A command marks no token whose chain is this many times shorter than its longest. A buyer in a drop would otherwise join the group,
+     * and move its home token away from the drop's row. See journal/hot-rows.md.
+     */
+    private static final int MAX_CHAIN_RATIO = 8;
+
     private static final int MAX_REQUEST_COUNT = 512;
 
     private final ContendedTokens contendedTokens;
@@ -35,18 +41,29 @@ final class ContentionDetector {
             removeRequest(requests.getFirst());
         }
         requests.add(request);
-        int sharedCount = 0;
-        boolean hasChain = false;
+        int maxChainLength = 0;
         for (long token : request.command.getTokens()) {
             ArrayDeque<Request> chain = requestsByToken.computeIfAbsent(token, _ -> new ArrayDeque<>(1));
             chain.add(request);
-            sharedCount += chain.size() > 1 ? 1 : 0;
-            if (chain.size() >= CHAIN_LENGTH) {
-                contendedTokens.markToken(token);
-                hasChain = true;
+            maxChainLength = Math.max(maxChainLength, chain.size());
+        }
+        if (maxChainLength > 1) {
+            markSharedTokens(request, maxChainLength);
+        }
+    }
+
+    private void markSharedTokens(Request request, int maxChainLength) {
+        int sharedCount = 0;
+        for (long token : request.command.getTokens()) {
+            int chainLength = requestsByToken.get(token).size();
+            if (chainLength > 1 && chainLength * MAX_CHAIN_RATIO > maxChainLength) {
+                sharedCount++;
+                if (chainLength >= CHAIN_LENGTH) {
+                    contendedTokens.markToken(token);
+                }
             }
         }
-        if (sharedCount > (hasChain ? 1 : 0)) {
+        if (sharedCount > (maxChainLength >= CHAIN_LENGTH ? 1 : 0)) {
             markGroupIfLarge(request);
         }
     }

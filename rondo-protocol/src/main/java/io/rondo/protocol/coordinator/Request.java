@@ -11,12 +11,18 @@ import io.rondo.protocol.row.Span;
 import io.rondo.protocol.runtime.Scheduler;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A client command, from its admission until its transaction ends. */
 final class Request implements Waiter {
     static final long NO_HOME_TOKEN = Long.MAX_VALUE;
+
+    /** Oldest first. A forwarded or resumed request is older than some that have reached its queue before it. */
+    static final Comparator<Request> AGE_ORDER = (first, second) -> first.deadlineMicros == second.deadlineMicros
+            ? Long.compare(first.sequence, second.sequence)
+            : Long.compare(first.deadlineMicros, second.deadlineMicros);
 
     final Command command;
     /** A decoded command lacks its {@link Command#getSchemaVersion}. */
@@ -41,6 +47,7 @@ final class Request implements Waiter {
     boolean mayHaveRun;
 
     private final Batcher batcher;
+    private final long sequence;
     private Set<Shards> replicaSets = Set.of();
     private int replicaSetEpoch;
     private Scheduler.Timer byteLease = Scheduler.Timer.NONE;
@@ -53,6 +60,7 @@ final class Request implements Waiter {
             long deadlineMicros,
             Callback<byte[]> callback) {
         this.batcher = batcher;
+        this.sequence = batcher.createSequence();
         this.command = command;
         this.schemaVersion = schemaVersion;
         this.senderHomeToken = senderHomeToken;
@@ -158,7 +166,10 @@ final class Request implements Waiter {
     private Set<Shards> getReplicaSets() {
         if (replicaSetEpoch != batcher.ring.getEpoch()) {
             replicaSetEpoch = batcher.ring.getEpoch();
-            replicaSets = Set.copyOf(Arrays.asList(batcher.ring.getShards(command.getTokens(), replicaSetEpoch)));
+            long[] tokens = command.getTokens();
+            replicaSets = batcher.ring.spansReplicaSets(tokens)
+                    ? Set.copyOf(Arrays.asList(batcher.ring.getShards(tokens, replicaSetEpoch)))
+                    : Set.of(batcher.getShards(tokens[0]));
         }
         return replicaSets;
     }

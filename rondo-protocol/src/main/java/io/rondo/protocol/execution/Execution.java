@@ -8,6 +8,7 @@ import io.rondo.protocol.message.Apply;
 import io.rondo.protocol.message.Commit;
 import io.rondo.protocol.message.Outcome;
 import io.rondo.protocol.message.ReadCommandRows;
+import io.rondo.protocol.message.ReadEarly;
 import io.rondo.protocol.message.ReadRows;
 import io.rondo.protocol.message.StoreOutcome;
 import io.rondo.protocol.ring.Shards;
@@ -18,7 +19,11 @@ import io.rondo.protocol.txn.Dependencies;
 import io.rondo.protocol.txn.Timestamp;
 import io.rondo.protocol.txn.TokenRows;
 import io.rondo.protocol.txn.TxnId;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArraySet;
+import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.ints.IntSets;
 import java.util.ArrayList;
@@ -141,7 +146,40 @@ final class Execution {
                 triedMasks[index] = shards[index].getBit(nodeId);
             }
         }
+        if (tokens.length > 1
+                && program.getCommands().size() > 1
+                && executor.ring.getFeatureLevel().supportsRelease07()) {
+            requestEarlyRows(readerNodeIds);
+            return new long[0];
+        }
         return readerNodeIds;
+    }
+
+    private void requestEarlyRows(long[] readerNodeIds) {
+        long[] tokens = program.getTokens();
+        Int2ObjectMap<IntList> indexesByReader = new Int2ObjectOpenHashMap<>();
+        for (int index = 0; index < tokens.length; index++) {
+            if (readerNodeIds[index] != 0) {
+                indexesByReader
+                        .computeIfAbsent((int) readerNodeIds[index], _ -> new IntArrayList())
+                        .add(index);
+            }
+        }
+        for (Int2ObjectMap.Entry<IntList> entry : indexesByReader.int2ObjectEntrySet()) {
+            executor.outbox.send(
+                    entry.getIntKey(),
+                    new ReadEarly(
+                            id,
+                            entry.getValue()
+                                    .intStream()
+                                    .mapToLong(index -> tokens[index])
+                                    .toArray(),
+                            entry.getValue()
+                                    .intStream()
+                                    .mapToObj(program::getSpans)
+                                    .toList(),
+                            tokens.length));
+        }
     }
 
     /** Called once, when the execution has finished or is cancelled. */

@@ -90,7 +90,7 @@ public final class Executor {
      * Starts to read the input of a transaction that this engine is proposing.
      *
      * @param hasVoted whether a node has voted on the first token
-     * @return for each token, the node that should send its rows with its vote, or 0
+     * @return for each token, the node that should send its rows with its vote, or 0; empty if they are requested separately
      */
     public long[] prepare(TxnId id, Program program, Shards[] shards, IntPredicate hasVoted) {
         Execution execution = new Execution(this, id, program, Role.COORDINATOR);

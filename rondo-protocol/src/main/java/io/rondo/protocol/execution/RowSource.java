@@ -10,6 +10,7 @@ import io.rondo.protocol.host.LargeInputLocks.PolledLock;
 import io.rondo.protocol.host.LargeRowTokens;
 import io.rondo.protocol.message.CommandRows;
 import io.rondo.protocol.message.PreAccept;
+import io.rondo.protocol.message.ReadEarly;
 import io.rondo.protocol.message.ReadRows;
 import io.rondo.protocol.message.Refusal;
 import io.rondo.protocol.message.Rows;
@@ -158,14 +159,24 @@ public final class RowSource {
             long token = request.tokens()[index];
             if (request.readerNodeIds()[index] == self.getNodeId() && findReadableRange(token) != null) {
                 program = program != null ? program : Program.decode(request.definition(), commandDecoder);
-                readEarly(
-                        request.id(),
-                        token,
-                        program.getSpans(index),
-                        request.tokens().length,
-                        rows -> sendRows(sender, request.id(), Program.ALL_COMMANDS, rows, false));
+                sendEarlyRows(sender, request.id(), token, program.getSpans(index), request.tokens().length);
             }
         }
+    }
+
+    public void onReadEarly(Address sender, ReadEarly request) {
+        for (int index = 0; index < request.tokens().length; index++) {
+            sendEarlyRows(
+                    sender,
+                    request.id(),
+                    request.tokens()[index],
+                    request.spans().get(index),
+                    request.totalTokenCount());
+        }
+    }
+
+    private void sendEarlyRows(Address receiver, TxnId id, long token, List<Span> spans, int tokenCount) {
+        readEarly(id, token, spans, tokenCount, rows -> sendRows(receiver, id, Program.ALL_COMMANDS, rows, false));
     }
 
     /** A repeated request joins the one that still waits for its dependencies. */

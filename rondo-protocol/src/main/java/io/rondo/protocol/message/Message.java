@@ -28,6 +28,7 @@ public sealed interface Message permits Message.ForTokens, Message.ForRange, Mes
                     OutcomeQuery,
                     PreAccept,
                     ReadCommandRows,
+                    ReadEarly,
                     ReadRows,
                     Recover {
         TxnId id();

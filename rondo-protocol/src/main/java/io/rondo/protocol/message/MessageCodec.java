@@ -72,7 +72,8 @@ public final class MessageCodec {
             new Type(SurveyReply.class, SurveyReply::readFrom),
             new Type(SurveyReport.class, SurveyReport::readFrom),
             new Type(ForwardedCommands.class, ForwardedCommands::readFrom),
-            new Type(CommandResults.class, CommandResults::readFrom));
+            new Type(CommandResults.class, CommandResults::readFrom),
+            new Type(ReadEarly.class, ReadEarly::readFrom));
 
     private static final ClassValue<Integer> TYPE_INDEXES = new ClassValue<>() {
         @Override

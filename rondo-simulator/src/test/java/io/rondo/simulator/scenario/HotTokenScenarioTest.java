@@ -76,6 +76,35 @@ class HotTokenScenarioTest {
         scenario.finish();
     }
 
+    /** The buyers have lower tokens than the drop's row. Some buy twice in a row, and so share a token with another unanswered purchase. */
+    @Test
+    void replicaOfTheDropCoordinatesItsPurchases() {
+        Interception preAccepts = scenario.observe(ofType(PreAccept.class));
+        IntStream.range(0, 1_000)
+                .mapToObj(index -> scenario.append(1, TOKEN_B, TOKEN_A + (index % 50 == 49 ? index - 1 : index)))
+                .toList()
+                .forEach(scenario::awaitSuccess);
+
+        assertThat(preAccepts.getPayloads())
+                .extracting(payload -> ((PreAccept) payload).id().getNodeId())
+                .isNotEmpty()
+                .isSubsetOf(4, 5, 6);
+        scenario.finish();
+    }
+
+    @Test
+    void batchGetsTheRowsOfOtherReplicaSetsDuringItsVote() {
+        scenario.block(ofType(ReadRows.class).or(ofType(Fetch.class)));
+        IntStream.range(0, 20)
+                .mapToObj(index -> scenario.append(1, TOKEN_A, TOKEN_B + index))
+                .toList()
+                .forEach(scenario::awaitSuccess);
+
+        assertThat(scenario.getEventCount(Event.COMMAND_BATCHED)).isEqualTo(20);
+        assertThat(scenario.getEventCount(Event.ROWS_REQUESTED)).isZero();
+        scenario.finish();
+    }
+
     @Test
     void unrelatedTradeNeitherWaitsForNorJoinsTheBatchesOfAHotToken() {
         Interception preAccepts = scenario.observe(ofType(PreAccept.class));
