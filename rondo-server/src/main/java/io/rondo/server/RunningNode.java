@@ -28,16 +28,12 @@ import io.rondo.membership.state.NodeDescriptor;
 import io.rondo.membership.state.NodeState;
 import io.rondo.protocol.Engine;
 import io.rondo.protocol.Settings;
-import io.rondo.protocol.api.Callback;
 import io.rondo.protocol.api.DiskEvidence;
-import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.api.Register;
 import io.rondo.protocol.api.WriteOrigin;
 import io.rondo.protocol.api.WriteOrigin.ResponseStatus;
 import io.rondo.protocol.backup.RestoreCommand;
-import io.rondo.protocol.host.Event;
 import io.rondo.protocol.ring.RangeStatus;
-import io.rondo.protocol.state.ScrubCursor;
 import io.rondo.server.admin.ActivityService;
 import io.rondo.server.admin.AdminApi;
 import io.rondo.server.admin.AdministeredNode;
@@ -83,7 +79,6 @@ import java.net.InetSocketAddress;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -103,14 +98,6 @@ import org.slf4j.LoggerFactory;
  */
 final class RunningNode implements MembershipListener, AdministeredNode {
     private static final Logger LOGGER = LoggerFactory.getLogger(RunningNode.class);
-    private static final long STATUS_TIMEOUT_SECONDS = 5;
-    private static final long IMPAIRED_STATUS_TIMEOUT_MILLIS = 500;
-
-    /** A node that lacks a majority for some range must still serve the others. */
-    private static final long HANDSHAKE_WAIT_MICROS = 1_000_000;
-
-    private static final long ROLE_RETRY_MILLIS = 1000;
-    private static final long HANDSHAKE_POLL_MILLIS = 10;
 
     private final NodeConfig config;
     private final DataDirectory directory;
@@ -132,6 +119,7 @@ final class RunningNode implements MembershipListener, AdministeredNode {
     private final PeerDirectory peerDirectory;
     private final Handshaker handshaker;
     private final Acceptor acceptor;
+    private final NodeStatusReader statusReader;
     private final CompletableFuture<EngineGroup> startedEngines = new CompletableFuture<>();
     private volatile Phase phase = Phase.WAITING;
     private volatile @Nullable ClientService clients;
@@ -201,6 +189,7 @@ final class RunningNode implements MembershipListener, AdministeredNode {
                 observations,
                 termination::completeExceptionally);
         acceptor = new Acceptor(tls, handshaker, controlTransport);
+        statusReader = new NodeStatusReader(membership, startedEngines, loopMetrics, currentSettings, tls);
     }
 
     /** Returns when the node serves clients or is to terminate. Throws the cause of a failure. */
@@ -234,12 +223,8 @@ final class RunningNode implements MembershipListener, AdministeredNode {
         }
         // The event loops replay the journal meanwhile.
         StatementWarmUp.runStatements();
-        if (awaitUnlessTerminated(startedEngines)) {
-            awaitRestartHandshake(startedEngines.join());
-            awaitCurrentRoles();
-            if (!termination.isDone()) {
-                startClients();
-            }
+        if (new ClientReadiness(directory, membership, tls != null, termination).awaitReadiness(startedEngines)) {
+            startClients();
         }
     }
 
@@ -450,45 +435,6 @@ final class RunningNode implements MembershipListener, AdministeredNode {
         });
     }
 
-    private void awaitRestartHandshake(EngineGroup group) throws InterruptedException {
-        long deadlineMicros = EventLoop.getMonotonicMicros() + HANDSHAKE_WAIT_MICROS;
-        while (EventLoop.getMonotonicMicros() < deadlineMicros) {
-            CompletableFuture<List<Boolean>> readiness = group.query(Engine::isReady);
-            if (!awaitUnlessTerminated(readiness) || !readiness.join().contains(false)) {
-                return;
-            }
-            Thread.sleep(HANDSHAKE_POLL_MILLIS);
-        }
-    }
-
-    /** A node that has lost its roles has none, or those of a stale peer, until it has read them from the metadata range. */
-    private void awaitCurrentRoles() throws InterruptedException {
-        while (directory.mayHaveLostRoles() && !termination.isDone()) {
-            if (tls == null || refreshRoles()) {
-                directory.markRolesCurrent();
-            } else {
-                Thread.sleep(ROLE_RETRY_MILLIS);
-            }
-        }
-    }
-
-    private boolean refreshRoles() {
-        CompletableFuture<Boolean> isRefreshed = new CompletableFuture<>();
-        membership.getRegister(RegisterName.ROLES).refresh(new Callback<>() {
-            @Override
-            public void onSuccess(Register.Value value) {
-                isRefreshed.complete(true);
-            }
-
-            @Override
-            public void onFailure(Failure failure) {
-                LOGGER.warn("This node has no roles file, and cannot read the metadata range yet: {}", failure);
-                isRefreshed.complete(false);
-            }
-        });
-        return awaitUnlessTerminated(isRefreshed) && isRefreshed.join();
-    }
-
     private void startClients() throws IOException {
         int loopCount = loops.getEngineLoops().size();
         ClientService service = new ClientService(
@@ -515,11 +461,6 @@ final class RunningNode implements MembershipListener, AdministeredNode {
         service.start(address, currentSettings);
         phase = Phase.SERVING;
         LOGGER.info("Serving CQL on {}:{}", address.getHostString(), address.getPort());
-    }
-
-    private boolean awaitUnlessTerminated(CompletableFuture<?> future) {
-        CompletableFuture.anyOf(future, termination).join();
-        return !termination.isDone();
     }
 
     private void listenOnControlLoop(int port, ChannelHandler handler) throws IOException {
@@ -600,7 +541,7 @@ final class RunningNode implements MembershipListener, AdministeredNode {
     public Optional<String> findDiskWaitReason() {
         return controlLoop
                 .supply(() -> Optional.ofNullable(diskGuard).flatMap(DiskGuard::findWaitReason))
-                .orTimeout(STATUS_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                .orTimeout(NodeStatusReader.STATUS_TIMEOUT_SECONDS, TimeUnit.SECONDS)
                 .join();
     }
 
@@ -620,79 +561,6 @@ final class RunningNode implements MembershipListener, AdministeredNode {
     @Override
     public NodeStatus getStatus() {
         String impairment = driverView == null ? null : driverView.findImpairment();
-        List<EngineStatus> statuses = queryEngineStatuses(impairment != null);
-        ClusterState state = membership.getState();
-        Node self = state == null ? null : state.findNode(membership.getHostId());
-        Set<Integer> laggingRanges = new HashSet<>();
-        statuses.forEach(status -> laggingRanges.addAll(status.laggingRanges()));
-        if (state != null && self != null) {
-            state.findMissingRanges(self).forEach(laggingRanges::add);
-        }
-        return new NodeStatus(
-                phase,
-                ProcessHandle.current().pid(),
-                self == null ? 0 : self.id(),
-                phase == Phase.SERVING
-                        && impairment == null
-                        && self != null
-                        && !self.state().isJoining()
-                        && statuses.stream().allMatch(EngineStatus::isReady),
-                clients == null ? 0 : clients.getConnectionCount(),
-                statuses.stream().mapToInt(EngineStatus::transactionCount).sum(),
-                laggingRanges.size(),
-                loopMetrics.stream()
-                        .mapToLong(loop -> loop.getEventCount(Event.SNAPSHOT_BYTES))
-                        .sum(),
-                loopMetrics.stream()
-                        .mapToLong(LoopMetrics::getReplicaDifferenceCount)
-                        .sum(),
-                statuses.stream().anyMatch(EngineStatus::hasDamagedRows),
-                statuses.stream()
-                        .mapToDouble(status -> status.scrubCursor().getProgress())
-                        .average()
-                        .orElse(0),
-                statuses.stream()
-                        .mapToLong(status -> status.scrubCursor().lastPassEndMicros())
-                        .min()
-                        .orElse(0),
-                membership.getClock().getOffsetMicros(),
-                impairment,
-                currentSettings.getSettings().maxClientConnections(),
-                clients == null
-                        ? 0
-                        : clients.getInitializer().getConnectionLimit().getRefusedCount(),
-                tls == null ? null : tls.getCertificate());
-    }
-
-    /** The fault of an impaired node may block one of its loops. */
-    private List<EngineStatus> queryEngineStatuses(boolean isImpaired) {
-        if (!startedEngines.isDone()) {
-            return List.of();
-        }
-        CompletableFuture<List<EngineStatus>> statuses = startedEngines.join().query(EngineStatus::of);
-        return isImpaired
-                ? statuses.completeOnTimeout(List.of(), IMPAIRED_STATUS_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
-                        .join()
-                : statuses.orTimeout(STATUS_TIMEOUT_SECONDS, TimeUnit.SECONDS).join();
-    }
-
-    private record EngineStatus(
-            boolean isReady,
-            int transactionCount,
-            List<Integer> laggingRanges,
-            boolean hasDamagedRows,
-            ScrubCursor scrubCursor) {
-        static EngineStatus of(Engine engine) {
-            List<Integer> laggingRanges = engine.getRangeStatuses().stream()
-                    .filter(status -> !status.isCurrent())
-                    .map(RangeStatus::range)
-                    .toList();
-            return new EngineStatus(
-                    engine.isReady(),
-                    engine.getTransactionCount(),
-                    laggingRanges,
-                    engine.hasDamagedRows(),
-                    engine.getScrubCursor());
-        }
+        return statusReader.readStatus(phase, impairment, clients);
     }
 }
