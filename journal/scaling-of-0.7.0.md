@@ -10,3 +10,38 @@ preferred coordinators and shared connections are new, and only matter when most
 
 The smallest clusters that answer it have 3 nodes of 4 cores as the baseline, and 12, in which a node holds a quarter of the ranges. A larger one follows only if
 those two leave the trend open. [`machine-role`](scripts/machine-role) runs each machine's part.
+
+## First run
+
+The package of `626d97e3`, on virtual machines of 4 cores with one generator of 8 cores for every three nodes. Each generator has 300,000 players, a tenth of them online, and sends to all nodes, with
+an ID on every write. The rows fit the memory. Each figure is one run.
+
+The machines set a floor above the target. Packets pass through a tunnel that takes half a core of each node, and the median round trip of a busy connection was 4 to 9 ms in the larger
+cluster. Five of its twelve nodes had 23 to 52% of steal time in a sample, and syncs of 2 to 6 ms. The three nodes of the baseline had under 5%, and syncs of 0.7 ms.
+
+| | 3 nodes | 12 nodes |
+|---|---|---|
+| Peak, ops/s for each core | 11,300 | 7,600 |
+| CPU time of the nodes for an operation at the peak (µs) | 44 | 55 |
+| The same at 4,200 ops/s for each core | 87 | 81 |
+| CAS p50 / p99 there (ms), for each generator | 12 / 33 | 27 to 29 / 147 to 150; 191 / 1,914 at one generator that could not send in time |
+
+So the CPU time holds. The throughput and the p99 did not, and this run cannot tell how much of that the slow hosts explain: with twelve nodes, most requests touch one of them.
+
+The events ran at 2,500 ops/s for each core, 2% of it trades. Two generators had the stock driver, and two `rondo-client`. The figures are the CAS p99 of all ranges in ms, as the median second of the worst five.
+
+| Event | Stock driver | Its errors | `rondo-client` |
+|---|---|---|---|
+| None | 37 to 119 | 0 | 50 to 123 |
+| A drop beside the main job | 289 | 13 | 774 |
+| A node loses power | 893 | 3,034 in 15 s | 1,761 |
+| It returns | 578 | 857 | 403 |
+| A node is paused | 725 | 3,773, at the onset | 132 |
+| A zone is cut off | 463 | 669 at the onset, 967 later | 291 |
+| It returns | 428 | 447 | 401 |
+| A clock is 300 ms fast | 142 | 2 | 103 |
+| Three nodes join | 344 | 0 | 225 |
+
+`rondo-client` had no error in 31 million requests, and its slowest CAS took 2.4 s. No generator saw a wrong answer, and all final checks were complete.
+
+**The drop failed.** Its 5,000 buyers made 3,100 purchases a second, and got 36,069 refusals and 12,683 timeouts in 20 s. With three nodes, a batch of purchases has one replica set. With twelve it has all of them, and waits for the slowest.
