@@ -200,6 +200,11 @@ final class ChangeCheck {
     }
 
     private RowMark createMark() {
+        // Clients without an ID share a clock ID with all others at their address. A lead above the age of this write shows
+        // another clock, whose copies would pass for later writes.
+        if (ownMark != null && ownMark.maxDriverTimestamp() > identity.driverTimestamp() && !isSuperseded()) {
+            return createMark(history.getNextSequence(), identity.driverTimestamp(), write.hashReplacedCells());
+        }
         int oldestSequence = history.getNextSequence() - WriteHistory.MAX_ENTRY_COUNT;
         // A retry is sent after all changes before its challenge, so a write with a higher timestamp follows them too.
         if (isInChallengedState()) {

@@ -6,6 +6,7 @@ import io.rondo.cql.driver.DriverTrait;
 import io.rondo.cql.metadata.WriteStamp.Renewal;
 import io.rondo.cql.plan.Execution;
 import io.rondo.cql.resend.ClientRequest;
+import io.rondo.cql.history.Finding;
 import io.rondo.cql.resend.GuardedWrite;
 import io.rondo.protocol.api.WriteOrigin;
 import io.rondo.protocol.api.WriteOrigin.ResponseStatus;
@@ -106,8 +107,9 @@ public final class StampedWrite {
                 && frame.isStalled()
                 && Refusal.readDelayMicros(result) > WriteStamp.MAX_REORDERING_MICROS) {
             frame.refuse("it was delayed, and an equal one has run");
-        } else if (!frame.tryChallenge(null)) {
-            frame.refuse("an equal one has overtaken its retry");
+        } else if (!frame.tryChallengeWithUnprepared(Finding.NO_STATE)) {
+            // Even a frame that matches an earlier challenge can be a first attempt, if the driver has abandoned that one.
+            frame.challengeFirstAttempt(null);
         }
         return true;
     }

@@ -126,7 +126,7 @@ final class CheckedSubmission implements Callback<byte[]> {
         return waivers
                 | (frame.needsResponseCheck() ? Suspicion.NONE : RESPONSE_SUSPICIONS)
                 | FORGOTTEN.getMask()
-                | DUPLICATE.getMaskIf(write.updatesCounter())
+                | DUPLICATE.getMaskIf(write.updatesCounter() && retry.wasDuplicate())
                 | (retry.isPlausible() ? CUMULATIVE.getMask() | LATE.getMask() : Suspicion.NONE)
                 | OVERTAKEN.getMaskIf(isLastAttempt || (retry.isPlausible() && !canChallengeAgain()))
                 | LATE_AND_OVERTAKEN.getMaskIf(isLastAttempt);

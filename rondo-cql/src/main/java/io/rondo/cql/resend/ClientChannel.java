@@ -35,6 +35,7 @@ public final class ClientChannel {
 
     private final long clientIdHash;
     private final LongArrayList unpreparedBatches = new LongArrayList();
+    private volatile long firstFrameMicros = Long.MAX_VALUE;
     private volatile long lastFrameMicros;
     private volatile long lastSilenceEndMicros;
     private volatile long lastGapStartMicros;
@@ -57,6 +58,9 @@ public final class ClientChannel {
 
     /** Call on the connection's thread for each request. */
     public void recordFrame(int streamId, long nowMicros) {
+        if (nowMicros < firstFrameMicros) {
+            firstFrameMicros = nowMicros;
+        }
         if (nowMicros - lastFrameMicros > WriteHistory.LATE_MICROS) {
             lastSilenceEndMicros = nowMicros;
         }
@@ -99,6 +103,10 @@ public final class ClientChannel {
 
     public boolean hasFrameAfter(long micros) {
         return lastFrameMicros > micros;
+    }
+
+    boolean hasFrameBefore(long micros) {
+        return firstFrameMicros < micros;
     }
 
     /** Whether {@code micros} lies in the last gap between frames that exceeded {@link WriteIdentity#MAX_DRIFT_MICROS}. */

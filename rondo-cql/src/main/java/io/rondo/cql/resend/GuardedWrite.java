@@ -8,6 +8,7 @@ import io.rondo.cql.history.CheckableWrite;
 import io.rondo.cql.history.CheckedCommand;
 import io.rondo.cql.history.Confirmation;
 import io.rondo.cql.history.Finding;
+import io.rondo.cql.history.Suspicion;
 import io.rondo.cql.history.Volatility;
 import io.rondo.cql.history.Waiver;
 import io.rondo.cql.history.WriteHistory;
@@ -159,7 +160,7 @@ public final class GuardedWrite {
     }
 
     /** Makes a driver that still waits send the write again. Returns false, and sends nothing, if it has used its only retry. */
-    public boolean tryChallenge(Finding.@Nullable Suspected finding) {
+    boolean tryChallenge(Finding.@Nullable Suspected finding) {
         if (tryChallengeWithUnprepared(finding == null ? Finding.NO_STATE : finding.state())) {
             return true;
         }
@@ -232,7 +233,7 @@ public final class GuardedWrite {
     public boolean tryChallengeWithUnprepared(int state) {
         CqlException error = request.reserveUnpreparedError();
         if (error != null) {
-            addPermit(driverTimestamp, true, state);
+            addPermit(driverTimestamp, true, state, false);
             fail(Event.UNPREPARED, error);
         }
         return error != null;
@@ -243,7 +244,7 @@ public final class GuardedWrite {
      *
      * @param finding null if the write has been in no transaction
      */
-    void challengeFirstAttempt(Finding.@Nullable Suspected finding) {
+    public void challengeFirstAttempt(Finding.@Nullable Suspected finding) {
         int state = finding == null ? Finding.NO_STATE : finding.state();
         if (has(DriverTrait.IGNORES_TIMEOUTS) && tryChallengeWithUnprepared(state)) {
             return;
@@ -252,7 +253,7 @@ public final class GuardedWrite {
         // timestamp.
         boolean hasCredibleMark = finding != null
                 && finding.maxDriverTimestamp() - driverTimestamp <= getAgeMicros() + WriteHistory.LATE_MICROS;
-        addPermit(finding != null && hasCredibleMark ? finding.maxDriverTimestamp() : driverTimestamp, false, state);
+        addPermit(finding != null && hasCredibleMark ? finding.maxDriverTimestamp() : driverTimestamp, false, state, finding != null && Suspicion.DUPLICATE.isIn(finding.suspicions()));
         fail(
                 Event.RETRYABLE_TIMEOUT,
                 new RetryException(
@@ -279,7 +280,7 @@ public final class GuardedWrite {
         request.fail(error);
     }
 
-    private void addPermit(long minRenewedTimestamp, boolean isUnprepared, int state) {
+    private void addPermit(long minRenewedTimestamp, boolean isUnprepared, int state, boolean isDuplicate) {
         guard.permits.addPermit(
                 fingerprint,
                 new RetryPermits.Permit(
@@ -289,6 +290,7 @@ public final class GuardedWrite {
                         minRenewedTimestamp,
                         channel.preparationCount.get() + (isUnprepared && request.isPrepared() ? 1 : 0),
                         state,
+                        isDuplicate,
                         retry == null ? 1 : retry.challengeCount() + 1,
                         getPermitEnd(isUnprepared)),
                 getNowMicros());

@@ -29,6 +29,7 @@ final class RetryPermits {
      * @param minRenewedTimestamp a lower bound of the retry's timestamp, unless it keeps {@code driverTimestamp}
      * @param minPreparationCount the retry follows so many preparations on {@code channel}
      * @param state see {@link Retry#challengedState}
+     * @param isDuplicate see {@link Retry#wasDuplicate}
      * @param challengeCount includes this challenge
      */
     record Permit(
@@ -38,6 +39,7 @@ final class RetryPermits {
             long minRenewedTimestamp,
             int minPreparationCount,
             int state,
+            boolean isDuplicate,
             int challengeCount,
             End end) {}
 
@@ -48,12 +50,13 @@ final class RetryPermits {
      * @param mayFollowTimeout whether a challenge may have been a timeout, so that the write would not be retried after another
      * @param timestampStepMicros by how much its driver timestamp exceeds that of the challenged write
      * @param challengedState the {@link Finding.Suspected#state} of the last challenge, or {@link Finding#NO_STATE}
+     * @param wasDuplicate whether an equal write with the same driver timestamp had run before that challenge
      */
     record Retry(
             boolean isPlausible,
             boolean mayFollowTimeout,
             long timestampStepMicros,
-            int challengedState,
+            int challengedState, boolean wasDuplicate,
             int challengeCount) {
         boolean hasSameTimestamp() {
             return timestampStepMicros == 0;
@@ -62,12 +65,20 @@ final class RetryPermits {
 
     private static final class Slot {
         final Permit permit;
-        final long expiryMicros;
+        final long challengeMicros;
         boolean isUsed;
 
-        Slot(Permit permit, long expiryMicros) {
+        Slot(Permit permit, long challengeMicros) {
             this.permit = permit;
-            this.expiryMicros = expiryMicros;
+            this.challengeMicros = challengeMicros;
+        }
+
+        /** A driver with a client ID may retry on another connection of its pool. After the loss of a connection, it resends instead. */
+        boolean acceptsRetryOn(ClientChannel channel) {
+            return permit.channel() == channel
+                    || (!channel.driver.clientId().isEmpty()
+                            && !permit.channel().isClosed
+                            && channel.hasFrameBefore(challengeMicros));
         }
     }
 
@@ -77,7 +88,7 @@ final class RetryPermits {
     /** The timestamps of different threads can be so far out of order, if their clock has milliseconds only. */
     private static final long TIMESTAMP_RESOLUTION_MICROS = 1000;
 
-    private static final Retry IMPLAUSIBLE_RETRY = new Retry(false, true, 0, Finding.NO_STATE, 0);
+    private static final Retry IMPLAUSIBLE_RETRY = new Retry(false, true, 0, Finding.NO_STATE, false, 0);
 
     /** Each list is guarded by the map's lock of its key, and has the oldest permit first. */
     private final Map<Long, List<Slot>> slotsByWrite = new ConcurrentHashMap<>();
@@ -96,7 +107,7 @@ final class RetryPermits {
             if (slots.size() == StreamReuse.MAX_STREAM_COUNT) {
                 slots.removeFirst();
             }
-            slots.add(new Slot(permit, nowMicros + LIFETIME_MICROS));
+            slots.add(new Slot(permit, nowMicros));
             return slots;
         });
     }
@@ -123,8 +134,7 @@ final class RetryPermits {
         boolean mayFollowTimeout = false;
         for (Slot slot : slots) {
             Permit permit = slot.permit;
-            // A driver with a client ID is the same on another connection of its pool.
-            if ((permit.channel() != channel && channel.driver.clientId().isEmpty())
+            if (!slot.acceptsRetryOn(channel)
                     || isLower(driverTimestamp, permit.driverTimestamp())) {
                 continue;
             }
@@ -147,7 +157,7 @@ final class RetryPermits {
         int challengeCount = match.isUsed ? 1 : permit.challengeCount();
         match.isUsed = true;
         return new Retry(
-                true, mayFollowTimeout, driverTimestamp - permit.driverTimestamp(), permit.state(), challengeCount);
+                true, mayFollowTimeout, driverTimestamp - permit.driverTimestamp(), permit.state(), permit.isDuplicate(), challengeCount);
     }
 
     /** The oldest unused permit matches, unless a newer one has exactly the timestamp of the write. */
@@ -162,7 +172,7 @@ final class RetryPermits {
 
     /** Returns null if no slot remains. */
     private static @Nullable List<Slot> removeClosed(List<Slot> slots, long nowMicros) {
-        slots.removeIf(slot -> nowMicros > slot.expiryMicros || (slot.isUsed && hasEnded(slot.permit)));
+        slots.removeIf(slot -> nowMicros > slot.challengeMicros + LIFETIME_MICROS || (slot.isUsed && hasEnded(slot.permit)));
         return slots.isEmpty() ? null : slots;
     }
 

@@ -114,7 +114,7 @@ class ResentMetadataTest {
         // No stored hash covers a password, so the two statements count as equal, and the loser must be repeated.
         assertThat(changePasswordConcurrently("other")).isInstanceOf(ReadTimeout.class);
         assertThat(second.call(createQuery("ALTER ROLE app WITH PASSWORD = 'new'", 12)))
-                .isInstanceOf(WriteTimeout.class);
+                .isInstanceOf(ReadTimeout.class);
         assertThat(second.call(createQuery("ALTER ROLE app WITH PASSWORD = 'new'", 13)))
                 .isInstanceOf(Result.class);
         openConnection(0, "app", "new").close();

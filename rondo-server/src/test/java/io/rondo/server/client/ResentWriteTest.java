@@ -219,6 +219,38 @@ class ResentWriteTest {
                 .isInstanceOf(Result.class);
     }
 
+    /** Node 1 has not noticed that the driver has replaced the connection on which it challenged the second write. */
+    @Test
+    void resendOfJavaIsNotTakenForTheRetryOfAChallengeOnAnEarlierConnection() throws IOException {
+        connectDriver(JAVA);
+        applyWrite(SET_A, 1000);
+        assertThat(send(stalled, SET_B, 2000)).isInstanceOf(Result.class);
+        assertThat(send(stalled, SET_A, 3000)).isInstanceOf(ReadTimeout.class);
+        applyWrite(SET_A, 4000);
+        try (RawClient other = openConnection(2, JAVA, "other");
+                RawClient replacement = openConnection(1, JAVA, "client")) {
+            assertThat(send(other, SET_B, 1)).isInstanceOf(Result.class);
+
+            assertThat(send(replacement, SET_A, 5000)).isInstanceOf(ReadTimeout.class);
+        }
+        assertThat(readValues()).containsExactly("b");
+    }
+
+    @Test
+    void speculativeCopyOfGocqlUndoesNoWriteOfASlowerClockAtItsAddress() throws IOException {
+        connectDriver(GOCQL);
+        long nowMicros = cluster.clusterMicros.getAsLong();
+        cluster.clusterMicros = () -> nowMicros;
+        applyWrite(SET_A, nowMicros);
+        try (RawClient slow = openConnection(2, GOCQL, "")) {
+            assertThat(send(slow, "DELETE FROM ks.t WHERE k = 2", nowMicros - 100 * ROUND_MICROS)).isInstanceOf(Result.class);
+            assertThat(send(slow, SET_B, nowMicros - 99 * ROUND_MICROS)).isInstanceOf(Result.class);
+        }
+
+        assertThat(send(stalled, SET_A, nowMicros + 1000)).isInstanceOf(Unprepared.class);
+        assertThat(readValues()).containsExactly("b");
+    }
+
     @Test
     void batchOfGocqlWithASlowClockApplies() throws IOException {
         connectDriver(GOCQL);
@@ -391,7 +423,7 @@ class ResentWriteTest {
                     .isInstanceOf(
                             driverName.equals(GOCQL)
                                     ? Unprepared.class
-                                    : timestamp == 10 ? ReadTimeout.class : WriteTimeout.class);
+                                    : ReadTimeout.class);
             assertThat(readValues()).containsExactly("b");
         }
         assertThat(send(stalled, "TRUNCATE ks.t", 30))
@@ -588,6 +620,17 @@ class ResentWriteTest {
 
         List<String> values = readValues();
         KnownBug.expectFailure("W54", () -> assertThat(values).containsExactly("b"));
+    }
+
+    /** The driver has abandoned the challenged copy of the first truncation, so the second one is no retry. */
+    @Test
+    void truncationThatFollowsAnAbandonedChallengeIsRetried() throws IOException {
+        connectDriver(JAVA);
+        applyWrite(TRUNCATE, 10);
+        assertThat(send(stalled, TRUNCATE, 9)).isInstanceOf(ReadTimeout.class);
+
+        assertThat(send(stalled, TRUNCATE, 20)).isInstanceOf(ReadTimeout.class);
+        assertThat(send(stalled, TRUNCATE, 21)).isInstanceOf(Result.class);
     }
 
     @Test
@@ -790,6 +833,19 @@ class ResentWriteTest {
 
         long count = readCounter();
         assertThat(count).isEqualTo(2);
+    }
+
+    /** The first attempt is challenged because the history has forgotten its time. The driver then loses the connection of its retry. */
+    @Test
+    void lateRetryOfACounterUpdateThatPythonHasResentAppliesOnce() throws IOException {
+        createCounter();
+        long timestamp = cluster.clusterMicros.getAsLong();
+        overflowHistory(2);
+        assertThat(send(stalled, INCREMENT, timestamp)).isInstanceOf(WriteTimeout.class);
+        assertThat(sendWithDefaultRetry(healthy, INCREMENT, timestamp)).isInstanceOf(Result.class);
+
+        assertThat(send(stalled, INCREMENT, timestamp)).isInstanceOf(WriteTimeout.class);
+        assertThat(readCounter()).isEqualTo(1);
     }
 
     private void createCounter() throws IOException {
@@ -1023,9 +1079,11 @@ class ResentWriteTest {
         applyWrite(SET_A, 1);
         applyWrite(SET_B, 2);
         Thread.sleep(2);
-        assertThat(send(stalled, SET_A, 3)).isInstanceOf(ReadTimeout.class);
-
         try (RawClient pooled = openConnection(1, JAVA, "client")) {
+            // The driver's first query on each connection.
+            pooled.query("SELECT cluster_name FROM system.local");
+            assertThat(send(stalled, SET_A, 3)).isInstanceOf(ReadTimeout.class);
+
             assertThat(send(pooled, SET_A, 3)).isInstanceOf(Result.class);
         }
     }

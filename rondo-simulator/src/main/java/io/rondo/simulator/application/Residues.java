@@ -61,7 +61,10 @@ final class Residues {
                         - 1);
     }
 
-    /** Only a conditional write that is wrongly marked as idempotent is restamped. Unless a node knows of a lost response, it looks new. */
+    /**
+     * Only a conditional write that is wrongly marked as idempotent is restamped. Unless a node knows of a lost response, it looks new.
+     * gocql acknowledges no response, so a closed connection shows no loss.
+     */
     private static boolean isUnnoticedLossOfCas(DriverRequest write, SentCopy copy) {
         return write.getCall().isIdempotent()
                 && write.getCall().text().contains(" IF ")
@@ -71,15 +74,11 @@ final class Residues {
                 && write.getCopies().stream()
                         .anyMatch(reported -> reported.getResponseMicros() == write.getEndMicros()
                                 && reported.getTimestamp() != copy.getTimestamp()
-                                && reported.getSentMicros() < copy.getServerCloseMicros());
+                                && (reported.getSentMicros() < copy.getServerCloseMicros() || getKind(write) == DriverKind.GOCQL));
     }
 
     /** Whether {@code request} may fail without a fault. */
     boolean allowsError(DriverRequest request) {
-        // The open bug U69: the two executions of a speculative TRUNCATE can refuse each other.
-        if (request.hasSpeculated() && request.getCall().text().startsWith("TRUNCATE")) {
-            return true;
-        }
         return !request.hasRequestId() && requests.stream().anyMatch(other -> arePythonTwins(request, other));
     }
 
