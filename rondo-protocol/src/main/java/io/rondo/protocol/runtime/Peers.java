@@ -76,6 +76,10 @@ public final class Peers {
     public void onPong(int nodeId, Pong pong) {
         Peer peer = getPeer(nodeId);
         long nowMicros = scheduler.getNowMicros();
+        // It answers a ping from before a reboot, and would make all later pongs look outdated.
+        if (pong.sentMicros() > nowMicros) {
+            return;
+        }
         peer.window.acknowledgePing(pong.sentMicros());
         peer.roundTrip.addSample(pong.sentMicros(), nowMicros);
         if (pong.sentMicros() >= peer.lastAnsweredPingMicros) {

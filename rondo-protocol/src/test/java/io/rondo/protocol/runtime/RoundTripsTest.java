@@ -83,6 +83,17 @@ class RoundTripsTest {
         assertThat(roundTrips.getTimeoutMicros(SHARDS)).isGreaterThan(100_000);
     }
 
+    /** The monotonic clock starts again at a reboot. */
+    @Test
+    void pongToAnEarlierRunDoesNotFreezeTheCredit() {
+        for (int nodeId : new int[] {2, 3}) {
+            peers.onPong(nodeId, new Pong(1000 * clock.nowMicros, 0, 0, 0, 0));
+            receivePongs(nodeId, 1000, 1);
+        }
+
+        assertThat(new FlowControl(self, peers).isCongested(SHARDS)).isFalse();
+    }
+
     private void receivePongs(int nodeId, long roundTripMicros, int count) {
         for (int index = 0; index < count; index++) {
             peers.onPong(nodeId, new Pong(clock.nowMicros - roundTripMicros, Pong.UNLIMITED_CREDIT, 0, 0, 0));
