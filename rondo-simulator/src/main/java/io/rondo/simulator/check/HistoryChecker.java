@@ -1,5 +1,8 @@
 package io.rondo.simulator.check;
 
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+
 import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.api.MapWorkspace;
 import io.rondo.protocol.api.ReadResult;
@@ -58,13 +61,32 @@ public final class HistoryChecker {
     /** Returns the rows after the last command of {@code serialOrder}. */
     public static NavigableMap<byte[], byte[]> checkHistory(History history, List<ExecutedCommand> serialOrder) {
         HistoryChecker checker = new HistoryChecker(history);
-        serialOrder.forEach(checker::checkCommand);
+        Map<Integer, Long> executionCounts =
+                serialOrder.stream().collect(groupingBy(ExecutedCommand::operationId, counting()));
+        for (ExecutedCommand executed : serialOrder) {
+            if (executionCounts.getOrDefault(executed.operationId(), 0L) == 1 || !checker.isUnusedRead(executed)) {
+                checker.checkCommand(executed);
+            }
+        }
         history.getOperations().forEach(checker::checkAnswer);
         List<Operation> cycle = checker.graph.findCycle();
         Invariant.STRICT_SERIALIZABILITY.require(
                 cycle.isEmpty(), "each of %s must precede the next, cyclically", cycle);
         ReadTimestampChecker.checkTimestamps(history, checker.timestampsByOperationId);
         return checker.rows;
+    }
+
+    /**
+     * A read-only command runs again if its preferred coordinator stops responding. The first execution that explains its answer is
+     * checked like any other command.
+     */
+    private boolean isUnusedRead(ExecutedCommand executed) {
+        Operation operation = history.getOperation(executed.operationId());
+        TestCommand command = ((Operation.Request.Submit) operation.getRequest()).command();
+        return command.isReadOnly()
+                && (timestampsByOperationId.containsKey(operation.getId())
+                        || (operation.getAnswer() instanceof Operation.Answer.Executed(byte[] result)
+                                && !Arrays.equals(result, command.execute(new MapWorkspace(rows), executed.timestampMicros()))));
     }
 
     private void checkCommand(ExecutedCommand executed) {

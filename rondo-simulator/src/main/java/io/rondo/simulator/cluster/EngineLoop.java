@@ -125,6 +125,10 @@ public final class EngineLoop implements Replica, Network {
         return storage.getJournal(loopIndex).getSyncedPosition();
     }
 
+    public long getUnsyncedBytes() {
+        return journal.getUnsyncedBytes();
+    }
+
     @Override
     public @Nullable List<Row> findRows(long token) {
         RowTable table = process.getMachine().getDataDirectory().rowTables().get(loopIndex);

@@ -114,6 +114,19 @@ class HistoryCheckerTest {
     }
 
     @Test
+    void acceptsRepeatedReadOnlyCommandOnlyIfAnExecutionExplainsItsResult() {
+        Operation read = history.startCommand(List.of(new Statement(Statement.Kind.GET, FIRST_TOKEN, 1, 0)));
+        execute(read);
+        execute(read);
+        finishCommand(startAppend(FIRST_TOKEN));
+        finishCommand(read);
+        assertThat(HistoryChecker.checkHistory(history, serialOrder)).hasSize(2);
+
+        serialOrder.removeLast();
+        assertRejected(Invariant.STRICT_SERIALIZABILITY);
+    }
+
+    @Test
     void rejectsSecondCallback() {
         Operation write = startAppend(FIRST_TOKEN);
         finishCommand(write);
