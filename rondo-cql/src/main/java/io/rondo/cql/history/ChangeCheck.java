@@ -200,7 +200,8 @@ final class ChangeCheck {
     }
 
     private RowMark createMark() {
-        // Clients without an ID share a clock ID with all others at their address. A lead above the age of this write shows
+        // Clients without an ID share a clock ID with all others at their address. A lead above the age of this write
+        // shows
         // another clock, whose copies would pass for later writes.
         if (ownMark != null && ownMark.maxDriverTimestamp() > identity.driverTimestamp() && !isSuperseded()) {
             return createMark(history.getNextSequence(), identity.driverTimestamp(), write.hashReplacedCells());

@@ -3,10 +3,10 @@ package io.rondo.cql.metadata;
 import io.rondo.cql.bytes.Digest;
 import io.rondo.cql.driver.Driver;
 import io.rondo.cql.driver.DriverTrait;
+import io.rondo.cql.history.Finding;
 import io.rondo.cql.metadata.WriteStamp.Renewal;
 import io.rondo.cql.plan.Execution;
 import io.rondo.cql.resend.ClientRequest;
-import io.rondo.cql.history.Finding;
 import io.rondo.cql.resend.GuardedWrite;
 import io.rondo.protocol.api.WriteOrigin;
 import io.rondo.protocol.api.WriteOrigin.ResponseStatus;
@@ -108,7 +108,8 @@ public final class StampedWrite {
                 && Refusal.readDelayMicros(result) > WriteStamp.MAX_REORDERING_MICROS) {
             frame.refuse("it was delayed, and an equal one has run");
         } else if (!frame.tryChallengeWithUnprepared(Finding.NO_STATE)) {
-            // Even a frame that matches an earlier challenge can be a first attempt, if the driver has abandoned that one.
+            // Even a frame that matches an earlier challenge can be a first attempt, if the driver has abandoned that
+            // one.
             frame.challengeFirstAttempt(null);
         }
         return true;

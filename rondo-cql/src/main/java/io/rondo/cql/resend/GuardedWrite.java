@@ -253,7 +253,11 @@ public final class GuardedWrite {
         // timestamp.
         boolean hasCredibleMark = finding != null
                 && finding.maxDriverTimestamp() - driverTimestamp <= getAgeMicros() + WriteHistory.LATE_MICROS;
-        addPermit(finding != null && hasCredibleMark ? finding.maxDriverTimestamp() : driverTimestamp, false, state, finding != null && Suspicion.DUPLICATE.isIn(finding.suspicions()));
+        addPermit(
+                finding != null && hasCredibleMark ? finding.maxDriverTimestamp() : driverTimestamp,
+                false,
+                state,
+                finding != null && Suspicion.DUPLICATE.isIn(finding.suspicions()));
         fail(
                 Event.RETRYABLE_TIMEOUT,
                 new RetryException(

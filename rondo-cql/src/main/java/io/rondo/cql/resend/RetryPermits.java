@@ -1,6 +1,7 @@
 package io.rondo.cql.resend;
 
 import io.rondo.cql.history.Finding;
+import io.rondo.cql.history.WriteHistory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -56,7 +57,8 @@ final class RetryPermits {
             boolean isPlausible,
             boolean mayFollowTimeout,
             long timestampStepMicros,
-            int challengedState, boolean wasDuplicate,
+            int challengedState,
+            boolean wasDuplicate,
             int challengeCount) {
         boolean hasSameTimestamp() {
             return timestampStepMicros == 0;
@@ -71,6 +73,13 @@ final class RetryPermits {
         Slot(Permit permit, long challengeMicros) {
             this.permit = permit;
             this.challengeMicros = challengeMicros;
+        }
+
+        /** A retry is stamped after the challenge, so its timestamp has advanced at least as far as the time since, unless it is late. */
+        boolean acceptsRenewedTimestamp(long driverTimestamp, long nowMicros) {
+            return !isLower(driverTimestamp, permit.minRenewedTimestamp())
+                    && nowMicros - challengeMicros - WriteHistory.LATE_MICROS
+                            <= driverTimestamp - permit.driverTimestamp();
         }
 
         /** A driver with a client ID may retry on another connection of its pool. After the loss of a connection, it resends instead. */
@@ -121,28 +130,28 @@ final class RetryPermits {
         @Nullable Retry[] retry = {null};
         slotsByWrite.computeIfPresent(getKey(fingerprint, channel), (_, slots) -> {
             removeClosed(slots, nowMicros);
-            retry[0] = usePermit(slots, channel, driverTimestamp);
+            retry[0] = usePermit(slots, channel, driverTimestamp, nowMicros);
             return removeClosed(slots, nowMicros);
         });
         return retry[0];
     }
 
     /** Another thread's equal write can use a permit before the retry arrives, so the retry may also match a used one. */
-    private static @Nullable Retry usePermit(List<Slot> slots, ClientChannel channel, long driverTimestamp) {
+    private static @Nullable Retry usePermit(
+            List<Slot> slots, ClientChannel channel, long driverTimestamp, long nowMicros) {
         Slot match = null;
         boolean mayBeRetry = false;
         boolean mayFollowTimeout = false;
         for (Slot slot : slots) {
             Permit permit = slot.permit;
-            if (!slot.acceptsRetryOn(channel)
-                    || isLower(driverTimestamp, permit.driverTimestamp())) {
+            if (!slot.acceptsRetryOn(channel) || isLower(driverTimestamp, permit.driverTimestamp())) {
                 continue;
             }
             mayBeRetry = true;
             mayFollowTimeout |= permit.end() != End.FIRST_USE;
             if (permit.channel().preparationCount.get() - permit.minPreparationCount() >= 0
                     && (driverTimestamp == permit.driverTimestamp()
-                            || !isLower(driverTimestamp, permit.minRenewedTimestamp()))) {
+                            || slot.acceptsRenewedTimestamp(driverTimestamp, nowMicros))) {
                 if (match == null
                         || match.isUsed
                         || (!slot.isUsed && isCloserMatch(permit, match.permit, driverTimestamp))) {
@@ -157,7 +166,12 @@ final class RetryPermits {
         int challengeCount = match.isUsed ? 1 : permit.challengeCount();
         match.isUsed = true;
         return new Retry(
-                true, mayFollowTimeout, driverTimestamp - permit.driverTimestamp(), permit.state(), permit.isDuplicate(), challengeCount);
+                true,
+                mayFollowTimeout,
+                driverTimestamp - permit.driverTimestamp(),
+                permit.state(),
+                permit.isDuplicate(),
+                challengeCount);
     }
 
     /** The oldest unused permit matches, unless a newer one has exactly the timestamp of the write. */
@@ -172,7 +186,8 @@ final class RetryPermits {
 
     /** Returns null if no slot remains. */
     private static @Nullable List<Slot> removeClosed(List<Slot> slots, long nowMicros) {
-        slots.removeIf(slot -> nowMicros > slot.challengeMicros + LIFETIME_MICROS || (slot.isUsed && hasEnded(slot.permit)));
+        slots.removeIf(
+                slot -> nowMicros > slot.challengeMicros + LIFETIME_MICROS || (slot.isUsed && hasEnded(slot.permit)));
         return slots.isEmpty() ? null : slots;
     }
 

@@ -236,6 +236,20 @@ class ResentWriteTest {
         assertThat(readValues()).containsExactly("b");
     }
 
+    /** Two stalls separate the abandoned copies of two equal writes. */
+    @Test
+    void copyThatWasSentBeforeAChallengeIsNotTakenForItsRetry() throws IOException {
+        connectDriver(JAVA);
+        applyWrite(SET_A, 20_000);
+        applyWrite(SET_A, 40_000);
+        overwriteAsOtherClient();
+        assertThat(send(stalled, SET_A, 10_000)).isInstanceOf(ReadTimeout.class);
+        cluster.monotonicOffsetMicros.addAndGet(1_000_000);
+
+        assertThat(send(stalled, SET_A, 30_000)).isInstanceOf(ReadTimeout.class);
+        assertThat(readValues()).containsExactly("b");
+    }
+
     @Test
     void speculativeCopyOfGocqlUndoesNoWriteOfASlowerClockAtItsAddress() throws IOException {
         connectDriver(GOCQL);
@@ -243,7 +257,8 @@ class ResentWriteTest {
         cluster.clusterMicros = () -> nowMicros;
         applyWrite(SET_A, nowMicros);
         try (RawClient slow = openConnection(2, GOCQL, "")) {
-            assertThat(send(slow, "DELETE FROM ks.t WHERE k = 2", nowMicros - 100 * ROUND_MICROS)).isInstanceOf(Result.class);
+            assertThat(send(slow, "DELETE FROM ks.t WHERE k = 2", nowMicros - 100 * ROUND_MICROS))
+                    .isInstanceOf(Result.class);
             assertThat(send(slow, SET_B, nowMicros - 99 * ROUND_MICROS)).isInstanceOf(Result.class);
         }
 
@@ -420,10 +435,7 @@ class ResentWriteTest {
 
         for (long timestamp : new long[] {10, 12}) {
             assertThat(send(stalled, "TRUNCATE ks.t", timestamp))
-                    .isInstanceOf(
-                            driverName.equals(GOCQL)
-                                    ? Unprepared.class
-                                    : ReadTimeout.class);
+                    .isInstanceOf(driverName.equals(GOCQL) ? Unprepared.class : ReadTimeout.class);
             assertThat(readValues()).containsExactly("b");
         }
         assertThat(send(stalled, "TRUNCATE ks.t", 30))

@@ -74,7 +74,8 @@ final class Residues {
                 && write.getCopies().stream()
                         .anyMatch(reported -> reported.getResponseMicros() == write.getEndMicros()
                                 && reported.getTimestamp() != copy.getTimestamp()
-                                && (reported.getSentMicros() < copy.getServerCloseMicros() || getKind(write) == DriverKind.GOCQL));
+                                && (reported.getSentMicros() < copy.getServerCloseMicros()
+                                        || getKind(write) == DriverKind.GOCQL));
     }
 
     /** Whether {@code request} may fail without a fault. */

@@ -86,7 +86,8 @@ public final class HistoryChecker {
         return command.isReadOnly()
                 && (timestampsByOperationId.containsKey(operation.getId())
                         || (operation.getAnswer() instanceof Operation.Answer.Executed(byte[] result)
-                                && !Arrays.equals(result, command.execute(new MapWorkspace(rows), executed.timestampMicros()))));
+                                && !Arrays.equals(
+                                        result, command.execute(new MapWorkspace(rows), executed.timestampMicros()))));
     }
 
     private void checkCommand(ExecutedCommand executed) {

@@ -40,9 +40,12 @@ public final class ClockCheck {
             NodeProcess process = random.choose(cluster.getServingProcesses());
             // The outcome of one request can exceed the smallest limits on the unsynced journal.
             long maxUnsyncedBytes = parameters.settings().limits().maxUnsyncedBytes();
-            environment.queue().runUntil(
-                    () -> process.getLoops().stream().allMatch(loop -> loop.getUnsyncedBytes() <= maxUnsyncedBytes),
-                    parameters.getProgressTimeoutMicros());
+            environment
+                    .queue()
+                    .runUntil(
+                            () -> process.getLoops().stream()
+                                    .allMatch(loop -> loop.getUnsyncedBytes() <= maxUnsyncedBytes),
+                            parameters.getProgressTimeoutMicros());
             Operation operation = generator.startOperation();
             clients.send(operation, random.choose(process.getLoops()), () -> {});
             environment.queue().runUntil(operation::isAnswered, parameters.getProgressTimeoutMicros());
