@@ -11,6 +11,7 @@ import contextlib
 import json
 import os
 import shutil
+import statistics
 import subprocess
 import threading
 import time
@@ -105,6 +106,8 @@ def measure_rate(options: argparse.Namespace, directory: Path, rate: str, warm_u
     cas = next(operation["latency"] for operation in report["operations"] if operation["name"] == "cas")
     return (
         f"{throughput:.0f}/s cas={cas['p50Millis']:.1f}/{cas['p99Millis']:.1f}ms"
+        f" median_second_p99={statistics.median(second['latency']['p99Millis'] for second in report['timeline']):.1f}ms"
+        f" send_lag_p99={(report['generator'].get('sendLag') or {}).get('p99Millis', 0):.1f}ms"
         f" cpu={report['server']['cpuMicrosPerOperation']:.1f}us"
         f" misses={increase['row_file_reads_total'] / operation_count:.2f}"
         f" device_reads={increase['disk_reads'] / operation_count:.2f}"
@@ -113,7 +116,7 @@ def measure_rate(options: argparse.Namespace, directory: Path, rate: str, warm_u
         f" journal={increase['journal_written_bytes_total'] / changed_bytes:.1f}x"
         f" sync={increase['journal_sync_micros_total'] / increase['journal_syncs_total'] / 1000:.2f}ms"
         f" rows={after['row_disk_bytes'] / 3e6:.0f}MB steal={increase['steal_ticks'] / increase['busy_ticks']:.0%}"
-        f" errors={report['total']['errorCount']} wrong={report['violationCount']} exit={bench.returncode}"
+        f" errors={report['errorsByKind']} wrong={report['violationCount']} exit={bench.returncode}"
     )
 
 
@@ -137,7 +140,7 @@ def run_measurements(options: argparse.Namespace) -> None:
         if options.rtt_ms:
             run_cluster_command(options, directory, "delay", f"--rtt-ms={options.rtt_ms}")
         for index, rate in enumerate(options.rates.split(",")):
-            print(measure_rate(options, directory, rate, 8 if index else options.warm_up), flush=True)
+            print(measure_rate(options, directory, rate, 15 if index else options.warm_up), flush=True)
     finally:
         # Without --reboot, the next copy would be recognized as an old disk.
         run_cluster_command(options, directory, "kill", "--all", "--reboot")

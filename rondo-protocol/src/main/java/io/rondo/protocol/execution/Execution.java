@@ -138,6 +138,8 @@ final class Execution {
                             program.getSpans(index),
                             tokens.length,
                             rows -> offerRows(rows, Program.ALL_COMMANDS, false));
+                } else {
+                    executor.state.onReadDelegated(tokens[index]);
                 }
             } else {
                 int nodeId = selectReader(tokens[index], shards[index], 0);

@@ -67,6 +67,9 @@ public interface RowStore {
         return false;
     }
 
+    /** Says that another replica caches {@code token}. If its rows are late and are read here after all, they need no caching. */
+    default void onReadDelegated(long token) {}
+
     /**
      * Takes a snapshot of {@code interval}, which lies in one token, at the instant of the callback. The callback gets null if a key is
      * damaged, or if the store cannot take a snapshot now.

@@ -49,6 +49,7 @@ final class LocalRead extends Read {
         ProbeReply ownReply = reader.createProbeReply(replica, probe);
         int homeNodeId = findHomePeer();
         if (homeNodeId != 0) {
+            reader.state.onReadDelegated(probe.firstToken());
             askReplica(homeNodeId, new DelegatedRead(probe, ownReply, spans.getFirst()));
         }
         while (!shards.hasMajority(askedMask) && homeNodeId == 0) {

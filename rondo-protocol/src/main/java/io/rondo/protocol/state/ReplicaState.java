@@ -269,6 +269,11 @@ public final class ReplicaState {
         return rowStore.shouldDelegateRead(spans);
     }
 
+    /** See {@link RowStore#onReadDelegated}. */
+    public void onReadDelegated(long token) {
+        rowStore.onReadDelegated(token);
+    }
+
     /** Reads rows of {@code range}. The result is null unless they are undamaged and the replica was current throughout. */
     public void readRows(RangeState range, List<Span> spans, Consumer<@Nullable List<Page>> callback) {
         readRows(range, spans, Long.MAX_VALUE, callback);

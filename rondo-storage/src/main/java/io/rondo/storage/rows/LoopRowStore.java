@@ -265,6 +265,11 @@ public final class LoopRowStore implements RowStore {
     }
 
     @Override
+    public void onReadDelegated(long token) {
+        cache.markDelegated(token);
+    }
+
+    @Override
     public KeyIntervals getDamage() {
         return database.getDamage();
     }

@@ -17,10 +17,19 @@ import org.jspecify.annotations.Nullable;
  * <p>Of a token's {@linkplain Keys#WRITE_ONCE_KIND write-once} rows it keeps only the highest key, to know that later ones are absent.
  */
 final class RowCache implements AutoCloseable {
-    private static final int RECENT_TOKEN_COUNT = 1024;
+    /** With so few slots, a token keeps its count only if it has several percent of the uses. */
+    private static final int RECENT_TOKEN_COUNT = 64;
+
     private static final int BUSY_USE_COUNT = 8;
 
+    /** Several times the number of requests in flight. */
+    private static final int DELEGATED_TOKEN_COUNT = 4096;
+
+    /** About the number of files that have a token in use. Loading it whole reads them all, and loading a row only one. */
+    private static final int MIN_ITEMS_FOR_WHOLE_LOAD = 8;
+
     private final TokenCounts uncachedUses = new TokenCounts(RECENT_TOKEN_COUNT, BUSY_USE_COUNT);
+    private final TokenCounts delegatedTokens = new TokenCounts(DELEGATED_TOKEN_COUNT, 1);
     private final CacheArena arena;
     private final CachedToken cached;
 
@@ -146,7 +155,8 @@ final class RowCache implements AutoCloseable {
     /** Stores the current page of {@code span}. Absent keys are not stored: the Bloom filters answer for them. */
     void fill(Span span, Page page) {
         if (span.getFirstToken() != span.getLastToken()
-                || (span.end() == null && page.rows().isEmpty())) {
+                || (span.end() == null && page.rows().isEmpty())
+                || isDelegated(span.getFirstToken())) {
             return;
         }
         if (page.rows().size() > 1 && !BlockLimits.fitsInBlock(span.start(), SpanRead.getEnd(span), page.rows())) {
@@ -172,10 +182,13 @@ final class RowCache implements AutoCloseable {
 
     /**
      * Whether a miss should load all rows of {@code token}, which takes fewer reads than loading them one by one. If memory is
-     * scarce, only its second miss does, so that a single use displaces little.
+     * scarce, that waits until single rows have cost as many reads, because the token may soon be evicted again.
      */
     boolean shouldLoadWhole(long token) {
-        return cached.seekRoot(token) ? !block.wasLoadedWhole() : !isMemoryScarce();
+        cached.seekRoot(token);
+        return !block.wasLoadedWhole()
+                && (!isMemoryScarce() || block.getItemCount() >= MIN_ITEMS_FOR_WHOLE_LOAD)
+                && !isDelegated(token);
     }
 
     private boolean isMemoryScarce() {
@@ -192,11 +205,21 @@ final class RowCache implements AutoCloseable {
         for (int index = 0; isMemoryScarce() && index < spans.size(); index++) {
             Span span = spans.get(index);
             if (!Keys.isWriteOnce(span.start()) && !knowsBeginning(span)) {
+                delegatedTokens.reset(span.getFirstToken());
                 uncachedUses.increment(span.getFirstToken());
                 return !uncachedUses.isSaturated(span.getFirstToken());
             }
         }
         return false;
+    }
+
+    /** Keeps the rows of {@code token} out of the cache, until {@link #shouldDelegateRead} next finds it uncached. */
+    void markDelegated(long token) {
+        delegatedTokens.increment(token);
+    }
+
+    private boolean isDelegated(long token) {
+        return isMemoryScarce() && delegatedTokens.isSaturated(token);
     }
 
     private boolean knowsBeginning(Span span) {

@@ -28,7 +28,10 @@ public final class DirectReader implements AutoCloseable {
     public static final int TARGET_READ_BYTES = 16 << 10;
 
     private static final int BUFFER_BYTES = 2 * TARGET_READ_BYTES;
-    private static final int MAX_READS_IN_FLIGHT = 128;
+
+    /** The journal's writes wait behind these, and {@code io_submit} blocks once the queue of the device, often of 256, is full. */
+    private static final int MAX_READS_IN_FLIGHT = 32;
+
     private static final int SMALL_SECTOR_BYTES = 512;
     private static final int LARGE_SECTOR_BYTES = 4096;
     private static final int EINVAL = 22;

@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** Tokens that need more than one block. */
+/** Tokens that need more than one block, and what the cache admits when memory is scarce. */
 final class RowCacheTest {
     private static final int ROW_BYTES = 200;
 
@@ -108,6 +108,53 @@ final class RowCacheTest {
                 read(cache, head);
             }
         }
+    }
+
+    @Test
+    void scarceMemoryLoadsATokenWholeOnlyAfterSeveralOfItsRows() {
+        IntStream.range(0, 20).forEach(index -> rows.put(createKey(7, 4 * index, 0), new byte[ROW_BYTES]));
+        try (RowCache cache = new RowCache(1 << 20, Runnable::run)) {
+            assertThat(cache.shouldLoadWhole(7)).isTrue();
+            cache.setDataLarge(true);
+            for (int index = 0; index < 20 && !cache.shouldLoadWhole(7); index++) {
+                read(cache, Span.ofKey(createKey(7, 4 * index, 0)));
+            }
+        }
+        assertThat(missCount).isBetween(4, 10);
+    }
+
+    @Test
+    void delegatedTokenIsCachedOnlyOnceItsHomeIsNoLongerAsked() {
+        Span span = Span.ofKey(createKey(7, 0, 0));
+        rows.put(span.start(), new byte[ROW_BYTES]);
+        try (RowCache cache = new RowCache(1 << 20, Runnable::run)) {
+            cache.setDataLarge(true);
+            assertThat(cache.shouldDelegateRead(List.of(span))).isTrue();
+            cache.markDelegated(7);
+            read(cache, span);
+            assertThat(cache.read(span)).isNull();
+
+            assertThat(cache.shouldDelegateRead(List.of(span))).isTrue();
+            read(cache, span);
+            assertThat(cache.read(span)).isNotNull();
+        }
+    }
+
+    @Test
+    void onlyATokenWithALargeShareOfTheUsesIsBusy() {
+        SplittableRandom random = new SplittableRandom(1);
+        int[] localCounts = new int[2];
+        try (RowCache cache = new RowCache(1 << 20, Runnable::run)) {
+            cache.setDataLarge(true);
+            for (int step = 0; step < 10_000; step++) {
+                long token = step % 5 == 0 ? 0 : random.nextInt(1, 400);
+                if (!cache.shouldDelegateRead(List.of(Span.ofKey(createKey(token, 0, 0))))) {
+                    localCounts[Long.signum(token)]++;
+                }
+            }
+        }
+        assertThat(localCounts[0]).isGreaterThan(1000);
+        assertThat(localCounts[1]).isLessThan(80);
     }
 
     private void write(RowCache cache, Write write) {
