@@ -29,8 +29,8 @@ public final class LargeStoreBenchmark implements StorageHost {
     private static final int ROWS_PER_TOKEN = 20;
     private static final int KEY_BYTES = 23;
     private static final byte[] VALUE = new byte[200];
-    private static final int TOKENS_PER_APPEND = 1000;
-    /** About 128 MB of rows, like a file of the last level. */
+    private static final int TOKENS_PER_APPEND = Integer.getInteger("tokensPerAppend", 1000);
+    /** By default about 128 MB of rows, like a file of the last level. */
     private static final int APPENDS_PER_FILE = 29;
 
     private final BlockingQueue<Runnable> tasks = new LinkedBlockingQueue<>();

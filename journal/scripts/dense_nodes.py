@@ -74,11 +74,12 @@ def prepare_data(options: argparse.Namespace) -> None:
     directory = options.directory / "base"
     start_time = time.monotonic()
     run_cluster_command(
-        options, directory, "start", f"--base-address={options.network}.1", f"--loops={options.cores}",
+        options, directory, "start", f"--base-address={options.network}.1", f"--loops={options.loops or options.cores}",
+        f"--ranges={options.ranges}",
         f"--set=storage_memory_bytes={options.memory_mib}MiB", f"--jvm-option=-Xmx{options.heap_mib}m",
     )  # fmt: skip
     try:
-        subprocess.run(build_bench_command(options, "--duration=0", "--timeout-ms=20000"), check=True, capture_output=True)
+        subprocess.run(build_bench_command(options, "--duration=0", "--timeout-ms=20000", "--concurrency=512"), check=True, capture_output=True)
         while (counters := read_counters(options, directory))["row_pending_compaction_bytes"] > 0:
             time.sleep(1)
         print(f"prepared {counters['row_disk_bytes'] / 3e6:.0f} MB a node in {time.monotonic() - start_time:.0f} s")
@@ -158,6 +159,8 @@ def main() -> None:
     parser.add_argument("--launcher", default=GENERATOR, help="bin/rondo of the nodes")
     parser.add_argument("--network", default="127.0.0")
     parser.add_argument("--cores", type=int, default=2)
+    parser.add_argument("--loops", type=int, help="more than --cores shorten the preload, which is not pinned")
+    parser.add_argument("--ranges", type=int, default=128, help="each of 75 nodes has 164")
     parser.add_argument("--first-cpu", type=int, help="pins the nodes")
     parser.add_argument("--generator-cpus")
     parser.add_argument("--rtt-ms", type=int, default=0)
