@@ -133,7 +133,6 @@ final class Checker {
         }
     }
 
-    /** Vertex {@code index} is a request, and {@code count + index} the time of its end. */
     private void checkTransactions(List<Attempt> unsortedRequests) {
         List<Attempt> requests = unsortedRequests.stream().sorted(Comparator.comparingLong(Attempt::endMicros)).toList();
         int count = requests.size();
@@ -152,17 +151,9 @@ final class Checker {
         }
         writers.keySet().stream().sorted(Comparator.comparingLong(Version::number))
                 .forEach(version -> states.merge(version, states.getOrDefault(new Version(version.object(), version.number() - 1), 0L), Long::sum));
-        List<List<Integer>> edges = Stream.<List<Integer>>generate(ArrayList::new).limit(2L * count).toList();
+        List<List<Integer>> edges = createRealTimeEdges(requests.stream().mapToLong(Attempt::startMicros).toArray(), ends);
         for (int index = 0; index < count; index++) {
             Attempt request = requests.get(index);
-            edges.get(index).add(count + index);
-            if (index > 0) {
-                edges.get(count + index - 1).add(count + index);
-            }
-            int finishedCount = countBelow(ends, request.startMicros());
-            if (finishedCount > 0) {
-                edges.get(count + finishedCount - 1).add(index);
-            }
             for (Attempt.Access access : request.accesses()) {
                 Version next = new Version(access.object(), access.version() + 1);
                 Version seen = access.mode() == Attempt.Mode.READ_LATER ? next : new Version(access.object(), access.version());
@@ -177,11 +168,28 @@ final class Checker {
                 }
             }
         }
-        findUnorderedVertex(edges).ifPresent(vertex -> checkRule(Rule.SERIALIZABILITY, false, requests.get(vertex)));
+        findCycle(edges).ifPresent(cycle -> checkRule(Rule.SERIALIZABILITY, false, cycle.stream().filter(vertex -> vertex < count).limit(6).map(requests::get).toList()));
     }
 
-    /** The lowest vertex in or behind a cycle. */
-    private static OptionalInt findUnorderedVertex(List<List<Integer>> edges) {
+    /** Vertex {@code index} is a request, and {@code ends.length + index} the time of its end. {@code ends} is sorted. */
+    static List<List<Integer>> createRealTimeEdges(long[] starts, long[] ends) {
+        int count = ends.length;
+        List<List<Integer>> edges = Stream.<List<Integer>>generate(ArrayList::new).limit(2L * count).toList();
+        for (int index = 0; index < count; index++) {
+            edges.get(index).add(count + index);
+            if (index > 0) {
+                edges.get(count + index - 1).add(count + index);
+            }
+            int finishedCount = countBelow(ends, starts[index]);
+            if (finishedCount > 0) {
+                edges.get(count + finishedCount - 1).add(index);
+            }
+        }
+        return edges;
+    }
+
+    /** The vertices of one cycle, against the direction of its edges. */
+    static Optional<List<Integer>> findCycle(List<List<Integer>> edges) {
         int[] inDegrees = new int[edges.size()];
         edges.forEach(targets -> targets.forEach(target -> inDegrees[target]++));
         Deque<Integer> ready = IntStream.range(0, edges.size()).filter(vertex -> inDegrees[vertex] == 0).boxed().collect(Collectors.toCollection(ArrayDeque::new));
@@ -192,7 +200,13 @@ final class Checker {
                 }
             }
         }
-        return IntStream.range(0, edges.size()).filter(vertex -> inDegrees[vertex] > 0).findFirst();
+        Map<Integer, Integer> predecessors = new TreeMap<>();
+        IntStream.range(0, edges.size()).filter(vertex -> inDegrees[vertex] > 0).forEach(vertex -> edges.get(vertex).forEach(target -> predecessors.putIfAbsent(target, vertex)));
+        return predecessors.keySet().stream().findFirst().map(first -> {
+            Set<Integer> path = new LinkedHashSet<>();
+            int repeated = Stream.iterate(first, predecessors::get).filter(vertex -> !path.add(vertex)).findFirst().orElseThrow();
+            return path.stream().dropWhile(vertex -> vertex != repeated).toList();
+        });
     }
 
     private void checkBalance(List<Attempt> requests) {
@@ -247,7 +261,7 @@ final class Checker {
         return requests.stream().filter(request -> request.outcome() == Attempt.Outcome.READ).sorted(Comparator.comparingLong(Attempt::endMicros)).toList();
     }
 
-    private static int countBelow(long[] sortedValues, long bound) {
+    static int countBelow(long[] sortedValues, long bound) {
         int index = Arrays.binarySearch(sortedValues, bound);
         while (index > 0 && sortedValues[index - 1] == bound) {
             index--;

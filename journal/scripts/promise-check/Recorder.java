@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Recorder {
     private static final ObjectMapper MAPPER = new ObjectMapper();
-    private static final long ORIGIN_MICROS = System.currentTimeMillis() * 1000 - System.nanoTime() / 1000;
+    private static final long ORIGIN_MICROS = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()) - System.nanoTime() / 1000;
     private static final Duration SETUP_TIMEOUT = Duration.ofSeconds(20);
 
     private final CqlSession session;
@@ -73,9 +73,9 @@ final class Recorder {
     private void runRequest(Workload.Request request, Executor executor) {
         UUID id = request.hasId() ? Uuids.timeBased() : null;
         if (id != null && Workload.drawInt(15) == 0) {
-            executor.execute(() -> sendAttempt(request, id, Workload.drawInt(2) == 0, drawNode()));
+            executor.execute(() -> sendAttempt(request, id, Workload.drawInt(2) == 0, drawNode(session)));
         }
-        boolean isFinal = sendAttempt(request, id, false, drawNode()).isFinal();
+        boolean isFinal = sendAttempt(request, id, false, drawNode(session)).isFinal();
         firstAttemptPermits.release();
         if (id != null && (!isFinal || Workload.drawInt(20) == 0)) {
             resolutionPermits.acquireUninterruptibly();
@@ -90,8 +90,8 @@ final class Recorder {
     /** Gets both the status and the answer to a repetition, in a random order. */
     private void resolveId(Workload.Request request, UUID id) {
         boolean isStatusFirst = Workload.drawInt(2) == 0;
-        repeatUntil(() -> isSettled(sendAttempt(request, id, isStatusFirst, drawNode())));
-        repeatUntil(() -> isSettled(sendAttempt(request, id, !isStatusFirst, drawNode())));
+        repeatUntil(() -> isSettled(sendAttempt(request, id, isStatusFirst, drawNode(session))));
+        repeatUntil(() -> isSettled(sendAttempt(request, id, !isStatusFirst, drawNode(session))));
     }
 
     private void readFinalState() {
@@ -152,7 +152,7 @@ final class Recorder {
         return answer.outcome();
     }
 
-    private static Attempt.Outcome classifyError(Throwable error) {
+    static Attempt.Outcome classifyError(Throwable error) {
         return switch (error) {
             case AllNodesFailedException e -> getCauses(e).map(Recorder::classifyError).max(Comparator.naturalOrder()).orElse(Attempt.Outcome.REFUSED);
             case UnavailableException _, OverloadedException _, BootstrappingException _, NodeUnavailableException _, BusyConnectionException _ -> Attempt.Outcome.REFUSED;
@@ -163,7 +163,7 @@ final class Recorder {
         };
     }
 
-    private static Stream<Throwable> getCauses(Throwable error) {
+    static Stream<Throwable> getCauses(Throwable error) {
         return error instanceof AllNodesFailedException e ? e.getAllErrors().values().stream().flatMap(List::stream) : Stream.of(error);
     }
 
@@ -171,12 +171,12 @@ final class Recorder {
         return workload.bindValues("SELECT transaction_status(?) FROM c.wallets WHERE id = ?", id, key);
     }
 
-    private static Statement<?> addId(Statement<?> statement, UUID id) {
+    static Statement<?> addId(Statement<?> statement, UUID id) {
         return statement.setCustomPayload(Map.of("request-id", ByteBuffer.allocate(16).putLong(id.getMostSignificantBits()).putLong(id.getLeastSignificantBits()).flip()));
     }
 
     /** A connected node for half of the calls. Null leaves the choice to the driver. */
-    private @Nullable Node drawNode() {
+    static @Nullable Node drawNode(CqlSession session) {
         List<Node> nodes = session.getMetadata().getNodes().values().stream().filter(node -> node.getOpenConnections() > 0).toList();
         return nodes.isEmpty() || Workload.drawInt(2) == 0 ? null : nodes.get(Workload.drawInt(nodes.size()));
     }
@@ -185,7 +185,7 @@ final class Recorder {
         return outcome.isFinal() || outcome == Attempt.Outcome.INVALID;
     }
 
-    private static void repeatUntil(BooleanSupplier action) {
+    static void repeatUntil(BooleanSupplier action) {
         while (true) {
             try {
                 if (action.getAsBoolean()) {
@@ -198,7 +198,7 @@ final class Recorder {
         }
     }
 
-    private static void runTasks(Stream<Runnable> tasks) {
+    static void runTasks(Stream<Runnable> tasks) {
         Semaphore permits = new Semaphore(256);
         try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
             tasks.forEach(task -> {
@@ -211,7 +211,7 @@ final class Recorder {
         }
     }
 
-    private static long getMicros() {
+    static long getMicros() {
         return ORIGIN_MICROS + System.nanoTime() / 1000;
     }
 }

@@ -12,8 +12,7 @@ final class Report {
         Path outputDirectory = Path.of(arguments[0]);
         List<Attempt> history = readHistory(outputDirectory);
         long originMicros = history.stream().mapToLong(Attempt::startMicros).min().orElseThrow();
-        NavigableMap<Long, String> faults = new TreeMap<>(Map.of(originMicros, "load"));
-        Files.readAllLines(outputDirectory.resolve("faults.log")).stream().map(line -> line.split(" ", 2)).forEach(fields -> faults.put(Long.parseLong(fields[0]), fields[1]));
+        NavigableMap<Long, String> faults = readEvents(outputDirectory.resolve("faults.log"), originMicros, "load");
         List<Checker.Isolation> isolations = faults.entrySet().stream().filter(fault -> fault.getValue().startsWith("isolated "))
                 .map(fault -> new Checker.Isolation(fault.getKey(), faults.higherKey(fault.getKey()), fault.getValue().split(" ")[1])).toList();
         history.stream().collect(Collectors.groupingBy(attempt -> faults.floorKey(attempt.startMicros()), TreeMap::new, countOutcomes()))
@@ -25,6 +24,13 @@ final class Report {
         violations.forEach((rule, evidence) -> evidence.stream().limit(3).forEach(text -> System.out.printf("%s (%d): %.1500s%n", rule, evidence.size(), text)));
         System.out.println(history.size() + " attempts, " + violations.values().stream().mapToInt(List::size).sum() + " violations");
         System.exit(violations.isEmpty() ? 0 : 1);
+    }
+
+    /** The lines "MICROS TEXT" of {@code file}, and {@code firstText} at {@code originMicros}. */
+    static NavigableMap<Long, String> readEvents(Path file, long originMicros, String firstText) throws IOException {
+        NavigableMap<Long, String> events = new TreeMap<>(Map.of(originMicros, firstText));
+        Files.readAllLines(file).stream().map(line -> line.split(" ", 2)).forEach(fields -> events.put(Long.parseLong(fields[0]), fields[1]));
+        return events;
     }
 
     static List<Attempt> readHistory(Path outputDirectory) throws IOException {

@@ -178,10 +178,13 @@ final class Workload {
             BoundStatement statement = bindValues(TRANSACTION_TRADE).setInt("seller", seller).setInt("buyer", buyer).setInt("item", item).setLong("price", price);
             return new Request(number, Attempt.Kind.TRANSACTION_TRADE, List.of(seller, buyer), 0, true, statement, rows -> {
                 Row row = rows.getFirst();
-                long[] states = {row.getLong(4), row.getLong(5), readItemBit(row, 6, item), readItemBit(row, 7, item)};
+                // From 0.7.0 on, [applied] precedes the selected columns.
+                int offset = row.size() - 8;
+                long[] states = {row.getLong(offset + 4), row.getLong(offset + 5), readItemBit(row, offset + 6, item), readItemBit(row, offset + 7, item)};
                 boolean isApplied = states[1] >= price && states[2] != 0 && states[3] == 0;
+                requireTrue(offset == 0 || row.getBoolean(0) == isApplied, "[applied] contradicts the selected columns");
                 return createAnswer(isApplied, IntStream.range(0, objects.length)
-                        .mapToObj(index -> recordAccess(isApplied, objects[index], row.getLong(index), states[index], index < 2 ? -1 : bit, deltas[index])).toList());
+                        .mapToObj(index -> recordAccess(isApplied, objects[index], row.getLong(offset + index), states[index], index < 2 ? -1 : bit, deltas[index])).toList());
             });
         }
         long[] versions = Arrays.stream(objects).mapToLong(knownVersions::get).toArray();
