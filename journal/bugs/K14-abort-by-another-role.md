@@ -30,3 +30,12 @@ Only the upgrade step in the changelog prevents that. For a request that has alr
 | `ABORTED` holds for requests outside the role's tables | Chosen. Such a query already fails for every request that has run, so no working program relies on it. |
 
 `statusThatAnUnrelatedRoleGetsAgreesWithTheData` is expected to fail.
+
+## Second check
+
+A third model checked the table above, by reading. It holds for the ID `<token>:<UUID>`, which released clients compose themselves, so no node can learn more from their query.
+It does not show that no fix exists, for two reasons:
+
+- The wrong answer is the price of a requirement. If any role's query aborted the request, as in 0.6.0, every answer would be true.
+- An ID that also named a table of the request would keep all three properties: the query would need `MODIFY` on that table, as `SELECT transaction_status(?) FROM` a table does. The plug-ins get their IDs from a node, so they could have such IDs.
+  It was not built. Older IDs would still need one of the three choices, so the bug would stay open for them, and released versions of `rondo-client` cannot parse a longer ID.

@@ -29,3 +29,16 @@ A model that had not written the argument checked it. It read the argument and t
   That changes the recovery rule and needs the model checker. It was not built, and the loss was not reproduced.
 
 **In 0.7.0** a rebooted node [surveys its peers](../reboot-survey.md), so that write survives. The model checker and `RebootScenarioTest` lose it without the survey.
+
+## Second check: a round that spans the reboot
+
+A third model checked what [the survey leaves](../reboot-survey.md). **No argument covers this case, and it loses an acknowledged write.**
+
+A coordinator that holds no replica has counted the vote of node 1. Its proposal reaches the other two replicas only after node 1 has rebooted on an older disk and surveyed them. They vote, so the commit is unanimous.
+A recovery by node 1 and one other then sees a single vote, and invalidates the write. The coordinator need not be paused: it only must not answer the rollback check, and its messages must be late.
+`RebootScenarioTest.writeSurvivesWhenItsCoordinatorCountsAVoteFromBeforeTheReboot` is expected to fail. The model checker misses it because `reboot_node` removes the node's replies from every open round.
+
+The two other replicas know of the reboot when they vote, so the case can be told apart. The known remedy is a crash vector: each replica stores the incarnations that have surveyed it, and sends them with every reply,
+and a coordinator discards the replies of earlier incarnations. That changes every reply and every count of a quorum, and was not built. A wait before the survey would be simpler, but makes safety depend on clocks.
+
+On real machines, the proposal must stay undelivered for a whole restore and reboot, and arrive before any barrier of a range with other writes has passed it. That was not tried.

@@ -1,0 +1,8 @@
+# U206: an anchored transaction with a future timestamp blocked its tokens
+
+- **Found by** `simulate`, seeds 10168, 30566 and 80393 at `9fa440ff`.
+- **Symptom.** A coordinator that holds none of the ranges ordered an anchored transaction and restarted. The tokens then refused every request.
+- **Cause.** Replicas leave an ordered transaction to its coordinator until their clocks have passed its timestamp by 12 s. The timestamp was months ahead, and such a coordinator sends them no restart notice.
+- **Fix.** A replica also recovers the transaction once it has waited that long itself.
+- **Test.** `AnchorScenarioTest.dropOutlivesTheRestartOfACoordinatorWithAFastClock`.
+- **What remains.** Replicas do not learn of such a restart. If the coordinator answers pings again before it is suspected, the tokens wait for those 12 s.
