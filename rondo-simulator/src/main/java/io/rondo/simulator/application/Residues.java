@@ -80,7 +80,25 @@ final class Residues {
 
     /** Whether {@code request} may fail without a fault. */
     boolean allowsError(DriverRequest request) {
-        return !request.hasRequestId() && requests.stream().anyMatch(other -> arePythonTwins(request, other));
+        return !request.hasRequestId()
+                && requests.stream()
+                        .anyMatch(other -> arePythonTwins(request, other) || isOvertakenTruncation(request, other));
+    }
+
+    /** U69: the response to an abandoned copy of {@code earlier} may be one for {@code request}, whose only retry is then refused. */
+    private static boolean isOvertakenTruncation(DriverRequest request, DriverRequest earlier) {
+        long startMicros = request.getCopies().isEmpty()
+                ? 0
+                : request.getCopies().getFirst().getSentMicros();
+        return request.getCall().text().startsWith("TRUNCATE")
+                && request.getCopies().stream()
+                        .anyMatch(copy -> copy.getCause() == SentCopy.Cause.COPY_AFTER_ERROR
+                                && copy.hasError(ErrorCode.READ_TIMEOUT))
+                && earlier.getCall().hasStatementOf(request.getCall())
+                && earlier.getSession().equals(request.getSession())
+                && earlier.getEndMicros() <= startMicros
+                && earlier.getCopies().stream()
+                        .anyMatch(copy -> copy.getResponseMicros() > startMicros && !copy.isRefused());
     }
 
     /** A retry policy of gocql hides the loss of a response, so its resend looks like a new write. */
