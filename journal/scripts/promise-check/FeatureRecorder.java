@@ -145,7 +145,7 @@ final class FeatureRecorder {
         }
     }
 
-    /** One sequential owner of a row repeats equal writes, mostly without a request ID, through changing drivers. After an unknown outcome it takes a new row. */
+    /** One sequential owner of a row repeats equal writes, mostly without a request ID, through changing drivers. After an unknown outcome or a resend it takes a new row. */
     private void repeatEqualWrites() {
         long key = lastFreshKey.incrementAndGet();
         long value = 0;
@@ -156,7 +156,7 @@ final class FeatureRecorder {
             Call.Outcome outcome = sendRequest(operation, Map.of("a", key, "value", newValue), driver).answer().outcome();
             if (outcome == Call.Outcome.RESULT) {
                 value = newValue;
-            } else if (outcome != Call.Outcome.REFUSED) {
+            } else if (outcome != Call.Outcome.REFUSED || driver == Call.Driver.JAVA_OWN_ID) {
                 key = lastFreshKey.incrementAndGet();
                 value = 0;
             }
