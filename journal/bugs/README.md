@@ -8,7 +8,7 @@ work on 0.7.0. A bug with several cases has several verdicts. The bug's own file
 
 | Bug | Verdict on a fix |
 |---|---|
-| [W2](W2-late-copy-of-a-write.md), [W13](W13-gocql-retry-policy.md), [W76](W76-repeated-speculative-cas.md), [W92](W92-speculative-append-applies-twice.md) | impossible; insufficient |
+| [W2](W2-late-copy-of-a-write.md), [W13](W13-gocql-retry-policy.md), [W76](W76-repeated-speculative-cas.md), [W92](W92-speculative-append-applies-twice.md), [W221](W221-speculative-write-applies-twice.md) | impossible; insufficient |
 | [W54](W54-late-copy-of-truncate.md), [W84](W84-speculative-schema-change-fails.md), [U69](U69-speculative-truncate-fails.md) | insufficient |
 | [W18](W18-resend-after-schema-change.md) | impossible without a plug-in; insufficient |
 | [K14](K14-abort-by-another-role.md) | impossible |

@@ -1301,6 +1301,18 @@ class ResentWriteTest {
         KnownBug.expectFailure("W76", () -> assertThat(response).isNotInstanceOf(Rows.class));
     }
 
+    @Test
+    void speculativeCopyOfJavaUndoesNothingWhileTheFirstResponseIsUnhandled() throws IOException {
+        connectDriver(JAVA);
+        applyPreparedWrite(stalled, SET_A, 10);
+        overwriteAsOtherClient();
+
+        applyPreparedWrite(healthy, SET_A, 11);
+
+        List<String> values = readValues();
+        KnownBug.expectFailure("W221", () -> assertThat(values).containsExactly("b"));
+    }
+
     @ParameterizedTest
     @ValueSource(longs = {9, 11})
     void batchOfGocqlWhoseConditionHasFailedIsNotResentOnceItHolds(long timestamp) throws Exception {
