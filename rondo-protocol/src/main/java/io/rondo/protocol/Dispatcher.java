@@ -221,6 +221,10 @@ final class Dispatcher {
             case Promise promise -> components.resolver.onPromise(sender, promise);
             case Refusal refusal -> onRefusal(sender, refusal);
             case ForwardedResult result -> components.reader.onForwardedResult(result);
+            // The forwarder repeats its commands, and then gets the stored results.
+            case CommandResults results
+            when results.minEpoch() > components.ring.getEpoch() ->
+                components.outbox.requestEpoch(sender.nodeId(), results.minEpoch());
             case CommandResults results -> components.batcher.getForwarder().onResults(sender.nodeId(), results);
             case ReadRefusal refusal -> components.reader.onRefusal(sender, refusal);
             case BarrierReply reply -> components.barriers.onReply(sender, reply);

@@ -186,6 +186,7 @@ public final class ForwardedCommandHandler {
                         batcher.coordinator.self.getIncarnation(),
                         session.incarnation,
                         isAccepting(session.lastHomeToken),
+                        batcher.ring.getClockGaps().findLastEpoch(),
                         List.copyOf(session.unsentEntries)));
         session.unsentEntries.clear();
         session.unsentBytes = 0;

@@ -5,8 +5,13 @@ import io.rondo.protocol.bytes.ByteWriter;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The response to {@link ForwardedCommands}. Without entries, it only reports {@code senderIncarnation}, and whether that accepts commands. */
-public record CommandResults(int senderIncarnation, int receiverIncarnation, boolean isAccepting, List<Entry> entries)
+/**
+ * The response to {@link ForwardedCommands}. Without entries, it only reports {@code senderIncarnation}, and whether that accepts commands.
+ *
+ * @param minEpoch that of the sender's last clock gap, without which the receiver would expire the rows in a result too early
+ */
+public record CommandResults(
+        int senderIncarnation, int receiverIncarnation, boolean isAccepting, int minEpoch, List<Entry> entries)
         implements Message.Reply {
     /**
      * The fate of one command.
@@ -26,7 +31,10 @@ public record CommandResults(int senderIncarnation, int receiverIncarnation, boo
 
     @Override
     public void writeTo(ByteWriter buffer) {
-        buffer.writeVarint(senderIncarnation).writeVarint(receiverIncarnation).writeBoolean(isAccepting);
+        buffer.writeVarint(senderIncarnation)
+                .writeVarint(receiverIncarnation)
+                .writeBoolean(isAccepting)
+                .writeVarint(minEpoch);
         buffer.writeList(
                 entries,
                 (writer, entry) -> writer.writeVarint(entry.sequence())
@@ -42,6 +50,7 @@ public record CommandResults(int senderIncarnation, int receiverIncarnation, boo
                 buffer.readVarint(),
                 buffer.readVarint(),
                 buffer.readBoolean(),
+                buffer.readVarint(),
                 buffer.readList(reader -> new Entry(
                         reader.readVarlong(),
                         reader.readNullableBytes(),

@@ -6,6 +6,7 @@ import io.rondo.protocol.api.DiskEvidence;
 import io.rondo.protocol.host.Clock;
 import io.rondo.protocol.message.Message;
 import io.rondo.protocol.ring.ArchiveConfig;
+import io.rondo.protocol.ring.ClockGaps;
 import io.rondo.protocol.ring.Loss;
 import io.rondo.protocol.ring.NodeSet;
 import io.rondo.protocol.ring.Placement;
@@ -111,6 +112,19 @@ public final class StaticRing implements ControlPlane {
                 List.copyOf(placements),
                 topology.losses(),
                 topology.clockGaps(),
+                topology.featureLevel(),
+                topology.archive());
+    }
+
+    /** Creates the next epoch, which has a clock gap without a length. No node knows it yet. */
+    public void publishClockGap() {
+        int epoch = topology.epoch() + 1;
+        topology = new Topology(
+                epoch,
+                topology.ranges(),
+                topology.placements(),
+                topology.losses(),
+                topology.clockGaps().appendGaps(List.of(ClockGaps.Gap.createAnnouncement(epoch, 0, 0))),
                 topology.featureLevel(),
                 topology.archive());
     }

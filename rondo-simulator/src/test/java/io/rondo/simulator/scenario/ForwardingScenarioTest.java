@@ -17,6 +17,7 @@ import io.rondo.protocol.message.ForwardedCommands;
 import io.rondo.protocol.message.PreAccept;
 import io.rondo.protocol.ring.NodeSet;
 import io.rondo.protocol.ring.Ranges;
+import io.rondo.protocol.ring.Topology;
 import io.rondo.simulator.core.SeededRandom;
 import io.rondo.simulator.workload.Operation;
 import io.rondo.simulator.workload.Statement;
@@ -109,6 +110,22 @@ class ForwardingScenarioTest {
         assertThat(loss.hasPackets()).isTrue();
         loss.remove();
 
+        writes.forEach(scenario::awaitSuccess);
+        assertThat(listCoordinators()).containsExactly(PREFERRED_NODE_ID);
+        scenario.finish();
+    }
+
+    /** Node 7 would judge the expiry of the rows in a result without that gap. */
+    @Test
+    void resultWaitsUntilItsReceiverKnowsTheClockGaps() {
+        submitWrites(7).forEach(scenario::awaitSuccess);
+        Interception topologies = scenario.block(ofType(Topology.class));
+        scenario.publishClockGap(1, 2, 3, 4, 5, 6);
+        List<Operation> writes = submitWrites(7);
+        scenario.runFor(20 * MILLISECOND);
+        assertThat(writes).noneMatch(Operation::isAnswered);
+
+        topologies.release();
         writes.forEach(scenario::awaitSuccess);
         assertThat(listCoordinators()).containsExactly(PREFERRED_NODE_ID);
         scenario.finish();

@@ -277,6 +277,11 @@ final class Scenario {
         deliverTopology(informedNodeIds);
     }
 
+    void publishClockGap(int... informedNodeIds) {
+        ring.publishClockGap();
+        deliverTopology(informedNodeIds);
+    }
+
     /** Waits until each of {@code nodeIds} has rows of range 0 and, after the learning phase, has drained its placement. */
     void awaitPhase(int... nodeIds) {
         awaitPhaseOfRange(0, nodeIds);
