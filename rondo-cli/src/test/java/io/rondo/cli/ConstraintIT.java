@@ -45,15 +45,7 @@ class ConstraintIT {
         directory = temporaryDirectory;
         cluster = new TestCluster(Files.createDirectory(directory.resolve("source")));
         cluster.start("--nodes 3");
-        session = cluster.createSessionBuilder(1)
-                .withConfigLoader(DriverConfigLoader.programmaticBuilder()
-                        .withDuration(DefaultDriverOption.REQUEST_TIMEOUT, TestCluster.TIMEOUT)
-                        .withDuration(DefaultDriverOption.CONTROL_CONNECTION_AGREEMENT_TIMEOUT, Duration.ofMillis(100))
-                        .withDuration(DefaultDriverOption.CONNECTION_INIT_QUERY_TIMEOUT, TestCluster.TIMEOUT)
-                        .withDuration(DefaultDriverOption.RECONNECTION_MAX_DELAY, Duration.ofSeconds(1))
-                        .withBoolean(DefaultDriverOption.METADATA_SCHEMA_ENABLED, false)
-                        .build())
-                .build();
+        session = cluster.connectWithoutSchemaMetadata(1);
         session.execute("CREATE KEYSPACE ks WITH replication = {'class': 'NetworkTopologyStrategy'}");
     }
 
@@ -204,11 +196,7 @@ class ConstraintIT {
     @Test
     void copyObeysTheConstraintAlsoAfterARestore() throws IOException {
         session.execute("CREATE TABLE ks.restored (player int PRIMARY KEY, coins int NOT NULL CHECK coins >= 0)");
-        String backup = directory.resolve("backup").toString();
-        TestCluster.runSuccessfully("admin", "backup", "--host", cluster.getHost(1), "--directory", backup);
-        try (TestCluster target = new TestCluster(Files.createDirectory(directory.resolve("target")))) {
-            target.start("--nodes 1 --replication-factor 1");
-            TestCluster.runSuccessfully("admin", "restore", "--host", target.getHost(1), "--directory", backup);
+        try (TestCluster target = cluster.restoreIntoSingleNode(directory)) {
             Path file = Files.writeString(directory.resolve("wallets.csv"), "player,coins\n1,-5\n");
             TestCluster.CommandResult copy = TestCluster.runRondo(
                     "shell", "--host", target.getHost(1), "-e", "COPY ks.restored FROM '" + file + "'");
@@ -260,8 +248,6 @@ class ConstraintIT {
     }
 
     private static Statement<?> routeTo(int nodeNumber, Statement<?> statement) {
-        return statement.setNode(session.getMetadata()
-                .findNode(new InetSocketAddress(cluster.getHost(nodeNumber), Addresses.CLIENT_PORT))
-                .orElseThrow());
+        return statement.setNode(cluster.getDriverNode(session, nodeNumber));
     }
 }

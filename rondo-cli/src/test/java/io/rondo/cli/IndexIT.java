@@ -38,15 +38,7 @@ class IndexIT {
         directory = temporaryDirectory;
         cluster = new TestCluster(Files.createDirectory(directory.resolve("source")));
         cluster.start("--nodes 3");
-        session = cluster.createSessionBuilder(1)
-                .withConfigLoader(DriverConfigLoader.programmaticBuilder()
-                        .withDuration(DefaultDriverOption.REQUEST_TIMEOUT, TestCluster.TIMEOUT)
-                        .withDuration(DefaultDriverOption.CONTROL_CONNECTION_AGREEMENT_TIMEOUT, Duration.ofMillis(100))
-                        .withDuration(DefaultDriverOption.CONNECTION_INIT_QUERY_TIMEOUT, TestCluster.TIMEOUT)
-                        .withDuration(DefaultDriverOption.RECONNECTION_MAX_DELAY, Duration.ofSeconds(1))
-                        .withBoolean(DefaultDriverOption.METADATA_SCHEMA_ENABLED, false)
-                        .build())
-                .build();
+        session = cluster.connectWithoutSchemaMetadata(1);
         session.execute("CREATE KEYSPACE ks WITH replication = {'class': 'NetworkTopologyStrategy'}");
     }
 
@@ -143,11 +135,7 @@ class IndexIT {
     void copyObeysTheIndexAfterARestore() throws IOException {
         createInventory("restored", 1);
         execute("CREATE UNIQUE INDEX ON ks.restored (item)");
-        String backup = directory.resolve("backup").toString();
-        TestCluster.runSuccessfully("admin", "backup", "--host", cluster.getHost(1), "--directory", backup);
-        try (TestCluster target = new TestCluster(Files.createDirectory(directory.resolve("target")))) {
-            target.start("--nodes 1 --replication-factor 1");
-            TestCluster.runSuccessfully("admin", "restore", "--host", target.getHost(1), "--directory", backup);
+        try (TestCluster target = cluster.restoreIntoSingleNode(directory)) {
             Path file = Files.writeString(directory.resolve("items.csv"), "player,item,kind\n4,5,0\n");
             TestCluster.CommandResult copy = TestCluster.runRondo(
                     "shell", "--host", target.getHost(1), "-e", "COPY ks.restored FROM '" + file + "'");
@@ -186,8 +174,6 @@ class IndexIT {
     }
 
     private static Statement<?> routeTo(int nodeNumber, Statement<?> statement) {
-        return statement.setNode(session.getMetadata()
-                .findNode(new InetSocketAddress(cluster.getHost(nodeNumber), Addresses.CLIENT_PORT))
-                .orElseThrow());
+        return statement.setNode(cluster.getDriverNode(session, nodeNumber));
     }
 }

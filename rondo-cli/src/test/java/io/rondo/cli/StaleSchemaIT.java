@@ -46,14 +46,7 @@ class StaleSchemaIT {
     static void startCluster(@TempDir Path directory) throws IOException {
         cluster = new TestCluster(directory);
         cluster.start("--nodes 4");
-        session = cluster.createSessionBuilder(1)
-                .withConfigLoader(DriverConfigLoader.programmaticBuilder()
-                        .withDuration(DefaultDriverOption.REQUEST_TIMEOUT, TestCluster.TIMEOUT)
-                        .withDuration(DefaultDriverOption.CONNECTION_INIT_QUERY_TIMEOUT, TestCluster.TIMEOUT)
-                        .withDuration(DefaultDriverOption.CONTROL_CONNECTION_AGREEMENT_TIMEOUT, Duration.ofMillis(100))
-                        .withBoolean(DefaultDriverOption.METADATA_SCHEMA_ENABLED, false)
-                        .build())
-                .build();
+        session = cluster.connectWithoutSchemaMetadata(1);
         execute(1, "CREATE KEYSPACE ks WITH replication = {'class': 'NetworkTopologyStrategy'}");
         execute(1, "CREATE TABLE ks.totals (k int PRIMARY KEY, total int)");
     }
@@ -169,8 +162,6 @@ class StaleSchemaIT {
     }
 
     private static SimpleStatement createStatement(int nodeNumber, String cql) {
-        InetSocketAddress address = new InetSocketAddress(cluster.getHost(nodeNumber), Addresses.CLIENT_PORT);
-        return SimpleStatement.newInstance(cql)
-                .setNode(session.getMetadata().findNode(address).orElseThrow());
+        return SimpleStatement.newInstance(cql).setNode(cluster.getDriverNode(session, nodeNumber));
     }
 }

@@ -2,6 +2,8 @@ package io.rondo.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.datastax.oss.driver.api.core.config.DefaultDriverOption;
+import com.datastax.oss.driver.api.core.metadata.Node;
 import com.datastax.oss.driver.api.core.CqlSession;
 import com.datastax.oss.driver.api.core.CqlSessionBuilder;
 import com.datastax.oss.driver.api.core.config.DriverConfigLoader;
@@ -152,6 +154,40 @@ public final class TestCluster implements AutoCloseable {
 
     public CqlSession connect(int contactNodeNumber) {
         return createSessionBuilder(contactNodeNumber).build();
+    }
+
+    /** A session whose schema changes do not wait for a node that is paused or down. */
+    CqlSession connectWithoutSchemaMetadata(int contactNodeNumber) {
+        return createSessionBuilder(contactNodeNumber)
+                .withConfigLoader(DriverConfigLoader.programmaticBuilder()
+                        .withDuration(DefaultDriverOption.REQUEST_TIMEOUT, TIMEOUT)
+                        .withDuration(DefaultDriverOption.CONTROL_CONNECTION_AGREEMENT_TIMEOUT, Duration.ofMillis(100))
+                        .withDuration(DefaultDriverOption.CONNECTION_INIT_QUERY_TIMEOUT, TIMEOUT)
+                        .withDuration(DefaultDriverOption.RECONNECTION_MAX_DELAY, Duration.ofSeconds(1))
+                        .withBoolean(DefaultDriverOption.METADATA_SCHEMA_ENABLED, false)
+                        .build())
+                .build();
+    }
+
+    Node getDriverNode(CqlSession session, int nodeNumber) {
+        return session.getMetadata()
+                .findNode(new InetSocketAddress(getHost(nodeNumber), Addresses.CLIENT_PORT))
+                .orElseThrow();
+    }
+
+    /** Restores a backup of this cluster into a new one with a single node. Both are created in {@code parentDirectory}. */
+    TestCluster restoreIntoSingleNode(Path parentDirectory) throws IOException {
+        String backup = parentDirectory.resolve("backup").toString();
+        runSuccessfully("admin", "backup", "--host", getHost(1), "--directory", backup);
+        TestCluster target = new TestCluster(Files.createDirectory(parentDirectory.resolve("target")));
+        try {
+            target.start("--nodes 1 --replication-factor 1");
+            runSuccessfully("admin", "restore", "--host", target.getHost(1), "--directory", backup);
+            return target;
+        } catch (RuntimeException | AssertionError e) {
+            target.close();
+            throw e;
+        }
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.rondo.cql.history;
 
+import io.rondo.cql.command.ForwardingWorkspace;
 import io.rondo.cql.CqlException;
 import io.rondo.cql.row.Cell;
 import io.rondo.cql.row.StoredRow;
@@ -15,13 +16,12 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Holds the writes of a command back from a workspace. Reads do not see them. */
-public final class DeferredWrites implements Workspace {
-    private final Workspace workspace;
+public final class DeferredWrites extends ForwardingWorkspace {
     private final List<Write> writes = new ArrayList<>(1);
     private List<Change> changes = List.of();
 
     public DeferredWrites(Workspace workspace) {
-        this.workspace = workspace;
+        super(workspace);
     }
 
     boolean isEmpty() {
@@ -90,45 +90,5 @@ public final class DeferredWrites implements Workspace {
     @Override
     public void write(Write write) {
         writes.add(write);
-    }
-
-    @Override
-    public byte @Nullable [] get(byte[] key) {
-        return workspace.get(key);
-    }
-
-    @Override
-    public Page scan(Span span) {
-        return workspace.scan(span);
-    }
-
-    @Override
-    public Page scanOnDemand(Span span) {
-        return workspace.scanOnDemand(span);
-    }
-
-    @Override
-    public boolean lacksRows() {
-        return workspace.lacksRows();
-    }
-
-    @Override
-    public void addSteps(long stepCount) {
-        workspace.addSteps(stepCount);
-    }
-
-    @Override
-    public boolean hidesExpiredRows() {
-        return workspace.hidesExpiredRows();
-    }
-
-    @Override
-    public ClockGaps getClockGaps() {
-        return workspace.getClockGaps();
-    }
-
-    @Override
-    public @Nullable String findRefusal() {
-        return workspace.findRefusal();
     }
 }

@@ -1,5 +1,6 @@
 package io.rondo.cql.index;
 
+import io.rondo.cql.command.ForwardingWorkspace;
 import io.rondo.cql.command.IntervalUnion;
 import io.rondo.protocol.api.Workspace;
 import io.rondo.protocol.ring.ClockGaps;
@@ -17,8 +18,7 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Holds back the writes of one command until {@link #flush}, and remembers the rows that it has read. Only {@link #get} sees those writes. */
-final class WriteBuffer implements Workspace {
-    private final Workspace workspace;
+final class WriteBuffer extends ForwardingWorkspace {
     private final @Nullable String refusal;
     private final NavigableMap<byte[], byte @Nullable []> initialRows = new TreeMap<>(Keys.ORDER);
     private final NavigableMap<byte[], Write> keyWrites = new TreeMap<>(Keys.ORDER);
@@ -27,7 +27,7 @@ final class WriteBuffer implements Workspace {
     private final List<Change> changes = new ArrayList<>(0);
 
     WriteBuffer(Workspace workspace, @Nullable String refusal) {
-        this.workspace = workspace;
+        super(workspace);
         this.refusal = refusal;
     }
 
@@ -102,31 +102,6 @@ final class WriteBuffer implements Workspace {
     @Override
     public @Nullable String findRefusal() {
         return refusal;
-    }
-
-    @Override
-    public boolean lacksRows() {
-        return workspace.lacksRows();
-    }
-
-    @Override
-    public void addSteps(long stepCount) {
-        workspace.addSteps(stepCount);
-    }
-
-    @Override
-    public long getLossMicros(long token) {
-        return workspace.getLossMicros(token);
-    }
-
-    @Override
-    public boolean hidesExpiredRows() {
-        return workspace.hidesExpiredRows();
-    }
-
-    @Override
-    public ClockGaps getClockGaps() {
-        return workspace.getClockGaps();
     }
 
     private Page recordRows(Span span, Page page) {

@@ -107,7 +107,7 @@ public final class RequestProcessor {
 
     /** Continues the validations of constraints, the builds and the sweep of indexes, and the migrations. Call every second. */
     public void resumeBackgroundWork() {
-        schemaCommands.resumeValidations();
+        schemaCommands.resumeBackgroundWork();
         environment.migrations().resumeCopies();
     }
 

@@ -64,7 +64,7 @@ final class SchemaCommands {
     }
 
     /** Retries interrupted validations of constraints and builds of indexes, and sweeps stale entries. Call it every second. */
-    void resumeValidations() {
+    void resumeBackgroundWork() {
         validator.resumeValidations();
         indexBuilder.resumeBuilds();
         indexSweeper.sweepPage();

@@ -3,6 +3,7 @@ package io.rondo.cql.index;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.rondo.cql.command.ForwardingWorkspace;
 import io.rondo.cql.CqlException;
 import io.rondo.cql.command.WriteCommand;
 import io.rondo.cql.schema.Table;
@@ -410,7 +411,7 @@ class IndexTest {
     /** A method that they inherit would hide a property of the engine from the write, or one of the write from the engine. */
     @Test
     void wrappersOverrideEveryMethod() throws NoSuchMethodException {
-        for (Class<?> wrapper : List.of(WriteBuffer.class, IndexedCommand.class)) {
+        for (Class<?> wrapper : List.of(ForwardingWorkspace.class, IndexedCommand.class)) {
             for (Method method : wrapper.getInterfaces()[0].getMethods()) {
                 assertThat(wrapper.getMethod(method.getName(), method.getParameterTypes())
                                 .getDeclaringClass())
