@@ -12,9 +12,9 @@ import com.datastax.oss.driver.api.core.uuid.Uuids;
  * nodes while it runs.
  *
  * <p>Usage: {@code java -cp "$(bin/build)/*" MigrationCheck.java load CASSANDRA KEYSPACE PLAYER_COUNT}, and then
- * {@code MigrationCheck.java move CASSANDRA KEYSPACE PLAYER_COUNT RONDO_HOST RONDO_COMMAND}
+ * {@code MigrationCheck.java move CASSANDRA KEYSPACE PLAYER_COUNT RONDO_HOST RONDO_COMMAND}. {@code scan} in place of {@code load} measures the source.
  */
-static final int ITEMS_PER_PLAYER = 20;
+static final int ITEMS_PER_PLAYER = Integer.getInteger("items", 20);
 
 static final int THREAD_COUNT = 16;
 static final int DESTROYED = -1;
@@ -32,6 +32,10 @@ void main(String[] arguments) throws Exception {
     try (CqlSession cassandra = connect(arguments[1])) {
         if (arguments[0].equals("load")) {
             loadRows(cassandra);
+            return;
+        }
+        if (arguments[0].equals("scan")) {
+            measureScan(cassandra);
             return;
         }
         String options = " --source %s --host %s --keyspace %s".formatted(arguments[1], arguments[4], keyspace);
@@ -59,6 +63,21 @@ void loadRows(CqlSession cassandra) {
     for (int player = 0; player < 100; player++) {
         cassandra.execute("UPDATE " + keyspace + ".logins SET total = total + " + player + " WHERE player = " + player);
     }
+}
+
+/** The limit of the source: parallel readers that discard the rows. */
+void measureScan(CqlSession cassandra) {
+    PreparedStatement query = cassandra.prepare(
+            "SELECT player, item, kind, ttl(kind) FROM " + keyspace + ".inventory WHERE token(player) >= ? AND token(player) <= ?");
+    AtomicLong rowCount = new AtomicLong();
+    long startNanos = System.nanoTime();
+    runThreads(thread -> {
+        for (long interval = thread; interval < 256; interval += THREAD_COUNT) {
+            long firstToken = Long.MIN_VALUE + (interval << 56);
+            cassandra.execute(query.bind(firstToken, firstToken + (1L << 56) - 1)).forEach(_ -> rowCount.incrementAndGet());
+        }
+    }).join();
+    System.out.printf("%d rows in %.1f s%n", rowCount.get(), (System.nanoTime() - startNanos) / 1e9);
 }
 
 void moveGame(CqlSession cassandra, CqlSession rondo, String startCommand, String waitCommand) throws Exception {

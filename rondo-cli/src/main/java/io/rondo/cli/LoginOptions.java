@@ -27,8 +27,12 @@ public final class LoginOptions {
             description = "Use TLS, and trust the certificate authority in this PEM file.")
     private @Nullable Path authorityFile;
 
-    public boolean hasUser() {
-        return user != null;
+    public @Nullable String getUser() {
+        return user;
+    }
+
+    public ConnectionAdvice createAdvice() {
+        return new ConnectionAdvice(user == null ? "--user" : null, "--tls-ca");
     }
 
     /** Reads the password and the certificate once, and returns a function that adds them to a session builder. */

@@ -30,8 +30,10 @@ class MigrateIT {
 
             assertThat(runMigrate("start --no-write-check" + options).err())
                     .contains("nothing was changed", "table checked");
-            assertThat(runMigrate("start --skip checked" + options).err()).contains("pass --no-write-check");
-            assertThat(runMigrate("start --skip checked --check" + options).out())
+            assertThat(runMigrate("start --skip checked --check" + options).err())
+                    .contains("pass --no-write-check");
+            assertThat(runMigrate("start --skip checked --no-write-check --check" + options)
+                            .out())
                     .contains("can be migrated");
             assertThat(runCql(host, "DESCRIBE KEYSPACES")).doesNotContain("game");
 
@@ -40,9 +42,11 @@ class MigrateIT {
                     .contains("takes requests on 2 tables", "items_kind_idx");
             assertThat(runCql(host, "SELECT * FROM game.items WHERE player = 1"))
                     .contains("1.50", "king", "sword");
+            assertThat(runMigrate(start).err()).contains("nothing was changed", "pass --resume");
+            assertThat(runMigrate(start + " --resume").out()).contains("takes requests on 2 tables");
             assertThat(runMigrate("status --wait" + options).out()).contains("no longer reads the source");
             assertThat(runMigrate("compare --skip checked" + options).out()).contains("0 of 6 rows differ");
-            assertThat(runMigrate(start).err()).contains("has already been migrated");
+            assertThat(runMigrate(start).err()).contains("drop the keyspace in Rondo");
 
             runCql(host, """
                     UPDATE game.logins SET total += 1 WHERE player = 2 AND day = 1;

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.datastax.oss.driver.api.core.CqlSession;
 import com.datastax.oss.driver.api.core.DriverException;
+import com.typesafe.config.ConfigException;
 import io.rondo.cli.CommandException;
 import io.rondo.cli.migrate.TableComparison.Difference;
 import io.rondo.cql.schema.Table;
@@ -79,7 +80,7 @@ final class CompareCommand implements Callable<Integer> {
             for (Table table : schema.listTables()) {
                 results.addAll(compareTable(new TableComparison(table, source, rondo, options), table));
             }
-        } catch (DriverException e) {
+        } catch (DriverException | ConfigException e) {
             throw new CommandException(String.valueOf(e.getMessage()), e);
         }
         Report report = new Report(

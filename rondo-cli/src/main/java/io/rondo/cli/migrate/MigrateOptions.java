@@ -3,13 +3,17 @@ package io.rondo.cli.migrate;
 import com.datastax.oss.driver.api.core.CqlIdentifier;
 import com.datastax.oss.driver.api.core.CqlSession;
 import com.datastax.oss.driver.api.core.CqlSessionBuilder;
+import com.datastax.oss.driver.api.core.DriverException;
 import com.datastax.oss.driver.api.core.cql.SimpleStatement;
 import com.datastax.oss.driver.api.core.metadata.Node;
+import com.datastax.oss.driver.api.core.servererrors.InvalidQueryException;
 import io.netty.util.NetUtil;
 import io.rondo.cli.CommandException;
+import io.rondo.cli.ConnectionAdvice;
 import io.rondo.cli.LoginOptions;
 import io.rondo.cql.ddl.MigrationEditor;
 import io.rondo.cql.schema.Migration;
+import io.rondo.cql.system.SystemSchema;
 import io.rondo.server.migration.CassandraReader;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -70,7 +74,11 @@ final class MigrateOptions {
     private boolean isJson;
 
     String getKeyspace() {
-        return parseName(keyspace);
+        String name = parseName(keyspace);
+        if (SystemSchema.isSystemKeyspace(name)) {
+            throw new CommandException("the system keyspace " + name + " cannot be migrated");
+        }
+        return name;
     }
 
     String getSourceKeyspace() {
@@ -84,6 +92,11 @@ final class MigrateOptions {
                     "--consistency must be one of " + MigrationEditor.CONSISTENCY_LEVELS + ", but is " + consistency);
         }
         return level;
+    }
+
+    @Nullable
+    String getUser() {
+        return login.getUser();
     }
 
     boolean isJson() {
@@ -103,11 +116,23 @@ final class MigrateOptions {
     }
 
     CqlSession connectToSource() {
-        return connect(getSource(), UnaryOperator.identity());
+        return connect(
+                getSource(),
+                UnaryOperator.identity(),
+                new ConnectionAdvice(sourceConfig == null ? "--source-config" : null, "--source-config"));
     }
 
     CqlSession connectToRondo() throws IOException {
-        return connect(new Migration.Source(host, ""), login.createConfigurer());
+        CqlSession rondo = connect(new Migration.Source(host, ""), login.createConfigurer(), login.createAdvice());
+        try {
+            rondo.prepare(createStatement("SELECT * FROM system_views.migrations"));
+            return rondo;
+        } catch (DriverException e) {
+            rondo.close();
+            throw e instanceof InvalidQueryException
+                    ? new CommandException("--host " + host + " is not a node of Rondo 0.7.0 or later", e)
+                    : e;
+        }
     }
 
     static SimpleStatement createStatement(String cql, Object... values) {
@@ -135,13 +160,14 @@ final class MigrateOptions {
         }
     }
 
-    private static CqlSession connect(Migration.Source cluster, UnaryOperator<CqlSessionBuilder> configurer) {
+    private static CqlSession connect(
+            Migration.Source cluster, UnaryOperator<CqlSessionBuilder> configurer, ConnectionAdvice advice) {
         try {
             return configurer
                     .apply(CassandraReader.createSessionBuilder(cluster))
                     .build();
         } catch (RuntimeException e) {
-            throw new CommandException("cannot connect to " + cluster.hosts() + ": " + e.getMessage(), e);
+            throw new CommandException("cannot connect to " + cluster.hosts() + ": " + advice.describeFailure(e), e);
         }
     }
 }

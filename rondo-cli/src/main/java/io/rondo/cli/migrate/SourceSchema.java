@@ -7,6 +7,7 @@ import com.datastax.oss.driver.api.core.CqlSession;
 import com.datastax.oss.driver.api.core.cql.Row;
 import com.datastax.oss.driver.api.core.cql.SimpleStatement;
 import com.datastax.oss.driver.api.core.servererrors.QueryValidationException;
+import com.datastax.oss.driver.api.core.servererrors.UnauthorizedException;
 import io.rondo.cql.CqlException;
 import io.rondo.cql.Murmur3Partitioner;
 import io.rondo.cql.ddl.Replication;
@@ -35,6 +36,9 @@ final class SourceSchema {
     record Definition(String kind, String name, String cql, SchemaStatement statement) {}
 
     private static final Set<String> SUPPORTED_KINDS = Set.of("type", "table", "index");
+
+    /** DESCRIBE prints these in a form for which the parser has only a syntax error. */
+    private static final Pattern UNSUPPORTED_CLAUSE = Pattern.compile("COMPACT STORAGE|MASKED(?= WITH )");
 
     private final String keyspace;
     private final List<Definition> definitions = new ArrayList<>();
@@ -68,7 +72,11 @@ final class SourceSchema {
         unknownNames.forEach(name -> problems.add("--skip names " + name + ", which the keyspace does not have"));
         for (Table table : listTables()) {
             try {
-                source.prepare(createStatement(new SourceTable(table).formatQuery(sourceKeyspace, true)));
+                // An empty interval needs the permission, but no replica.
+                source.execute(source.prepare(createStatement(new SourceTable(table).formatQuery(sourceKeyspace, true)))
+                        .bind(1L, 0L));
+            } catch (UnauthorizedException e) {
+                problems.add("table " + table.name() + ": " + e.getMessage());
             } catch (QueryValidationException e) {
                 problems.add("table " + table.name() + " cannot be read with its TTLs, which needs Cassandra 5: "
                         + e.getMessage());
@@ -121,7 +129,9 @@ final class SourceSchema {
             schema = extended;
             definitions.add(new Definition(kind, name, cql, statement));
         } catch (CqlException e) {
-            problems.add(kind + " " + name + ": " + e.getMessage());
+            Matcher clause = UNSUPPORTED_CLAUSE.matcher(cql);
+            problems.add(kind.replace('_', ' ') + " " + name + ": "
+                    + (clause.find() ? CqlException.unsupported(clause.group()) : e).getMessage());
         }
     }
 

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 import com.datastax.oss.driver.api.core.CqlSession;
 import com.datastax.oss.driver.api.core.DriverException;
 import com.datastax.oss.driver.api.core.cql.Row;
+import com.typesafe.config.ConfigException;
 import io.rondo.cli.CommandException;
 import io.rondo.cli.Poller;
 import io.rondo.cql.ddl.MigrationEditor;
@@ -35,7 +36,7 @@ import picocli.CommandLine.Spec;
         name = "start",
         description =
                 "Create the keyspace, and return once the application can use it. The nodes copy each partition at its first use, and the"
-                        + " others in the background. Cassandra must take no further write to the keyspace. Repeat the command if it is interrupted.")
+                        + " others in the background. Cassandra must take no further write to the keyspace.")
 final class StartCommand implements Callable<Integer> {
     private static final int MAX_CONTACT_POINTS = 5;
     private static final Duration CONNECTION_TIMEOUT = Duration.ofSeconds(60);
@@ -66,6 +67,12 @@ final class StartCommand implements Callable<Integer> {
             description = "Limit the background copy of each node; 0 for no limit.")
     private int maxRowsPerSecond;
 
+    @Option(
+            names = "--resume",
+            description =
+                    "Continue an earlier start, or change its options. Cassandra must have taken no write to the keyspace since.")
+    private boolean resumes;
+
     @Option(names = "--no-write-check", description = "Do not test whether Cassandra still takes writes.")
     private boolean skipsWriteCheck;
 
@@ -83,6 +90,9 @@ final class StartCommand implements Callable<Integer> {
                     requireNonNullElse(skippedNames, Set.of()));
             String option = formatOption(source);
             Set<String> startedTables = checkTarget(rondo, schema);
+            if (!skipsWriteCheck) {
+                WriteCheck.checkAccess(source);
+            }
             Summary summary = new Summary(!onlyChecks, listNames(schema, "table"), listNames(schema, "index"));
             if (!onlyChecks) {
                 if (!skipsWriteCheck) {
@@ -99,7 +109,7 @@ final class StartCommand implements Callable<Integer> {
                         spec.commandLine().getErr());
             }
             printSummary(summary);
-        } catch (DriverException e) {
+        } catch (DriverException | ConfigException e) {
             throw new CommandException(String.valueOf(e.getMessage()), e);
         }
         return ExitCode.OK;
@@ -132,19 +142,31 @@ final class StartCommand implements Callable<Integer> {
                 problems.add("type " + type.name() + " exists in Rondo with other fields");
             }
         }
+        String user = options.getUser();
+        if (user != null && !isSuperuser(rondo, user)) {
+            problems.add("role " + user + " is not a superuser of Rondo");
+        }
         if (problems.isEmpty() && schema.listTables().isEmpty()) {
             problems.add("the keyspace has no table");
-        } else if (problems.isEmpty()
-                && status.isComplete()
-                && startedTables.containsAll(schema.getKeyspace().tables().keySet())) {
+        }
+        if (!resumes && schema.getKeyspace().tables().keySet().stream().anyMatch(startedTables::contains)) {
             problems.add(
-                    "the keyspace has already been migrated, and lacks whatever Cassandra has taken since; to copy it again, drop it in Rondo");
+                    "an earlier start has created tables in Rondo, which lack any write that Cassandra has taken since."
+                            + " If there was none, pass --resume; otherwise drop the keyspace in Rondo");
         }
         if (!problems.isEmpty()) {
             throw new CommandException("nothing was changed, because:\n  " + String.join("\n  ", problems)
                     + (schema.getProblems().isEmpty() ? "" : "\nLeave out an object with --skip NAME."));
         }
         return startedTables;
+    }
+
+    private static boolean isSuperuser(CqlSession rondo, String user) {
+        return rondo
+                .execute(MigrateOptions.createStatement("LIST ROLES OF " + Identifiers.quoteString(user)))
+                .all()
+                .stream()
+                .anyMatch(role -> role.getBoolean("super"));
     }
 
     private void createObjects(CqlSession rondo, SourceSchema schema, String option, Set<String> startedTables) {
@@ -185,10 +207,14 @@ final class StartCommand implements Callable<Integer> {
     }
 
     private Optional<String> findUnconnectedNode(CqlSession rondo) {
-        MigrationStatus status = MigrationStatus.fetch(rondo, options.getKeyspace());
-        return status.isSourceRead()
+        SourceAccess access = SourceAccess.fetch(rondo, options.getKeyspace());
+        return access.isSourceRead()
                 ? Optional.empty()
-                : Optional.of("the tables exist, but some node has not read the source yet: " + status.formatSummary());
+                : Optional.of("the tables exist, but some node has not read the source yet"
+                        + access.errors().stream()
+                                .findFirst()
+                                .map(error -> ": " + error)
+                                .orElse(""));
     }
 
     private void printSummary(Summary summary) {

@@ -16,6 +16,9 @@ import java.util.TreeMap;
 
 /** Tests whether Cassandra has stopped changing a keyspace. The copy reads each partition once, and would miss a later write. */
 final class WriteCheck {
+    private static final String WRITE_COUNT_QUERY =
+            "SELECT keyspace_name, table_name, count FROM system_views.local_write_latency";
+    private static final String BATCH_QUERY = "SELECT id FROM system.batches LIMIT 1";
     private static final Duration QUIET_PERIOD = Duration.ofSeconds(2);
 
     /** Cassandra replays an interrupted batch every 10 s, once it is 4 s old. */
@@ -23,17 +26,23 @@ final class WriteCheck {
 
     private WriteCheck() {}
 
-    /** Returns once no live node has written to {@code tableNames} for a while, and none has an unfinished batch. */
-    static void waitUntilQuiet(CqlSession source, String keyspace, Set<String> tableNames, PrintWriter progress)
-            throws IOException, InterruptedException {
+    /** Throws unless the role of {@code source} can read what {@link #waitUntilQuiet} needs. */
+    static void checkAccess(CqlSession source) {
         try {
-            Poller.waitUntil(() -> findActivity(source, keyspace, tableNames), TIMEOUT, progress);
+            source.execute(MigrateOptions.createStatement(WRITE_COUNT_QUERY));
+            source.execute(MigrateOptions.createStatement(BATCH_QUERY));
         } catch (QueryValidationException e) {
             throw new CommandException(
                     "cannot tell whether the source still takes writes: " + e.getMessage()
-                            + ". Make sure of it, and pass --no-write-check",
+                            + ". Grant SELECT on system_views.local_write_latency and system.batches, or pass --no-write-check",
                     e);
         }
+    }
+
+    /** Returns once no live node has written to {@code tableNames} for a while, and none has an unfinished batch. */
+    static void waitUntilQuiet(CqlSession source, String keyspace, Set<String> tableNames, PrintWriter progress)
+            throws IOException, InterruptedException {
+        Poller.waitUntil(() -> findActivity(source, keyspace, tableNames), TIMEOUT, progress);
     }
 
     private static Optional<String> findActivity(CqlSession source, String keyspace, Set<String> tableNames)
@@ -41,8 +50,7 @@ final class WriteCheck {
         Map<String, Long> earlierCounts = countWrites(source, keyspace, tableNames);
         Thread.sleep(QUIET_PERIOD);
         for (Node node : MigrateOptions.listConnectedNodes(source)) {
-            if (source.execute(MigrateOptions.createStatement("SELECT id FROM system.batches LIMIT 1")
-                                    .setNode(node))
+            if (source.execute(MigrateOptions.createStatement(BATCH_QUERY).setNode(node))
                             .one()
                     != null) {
                 return Optional.of(
@@ -59,9 +67,8 @@ final class WriteCheck {
     private static Map<String, Long> countWrites(CqlSession source, String keyspace, Set<String> tableNames) {
         Map<String, Long> counts = new TreeMap<>();
         for (Node node : MigrateOptions.listConnectedNodes(source)) {
-            for (Row row : source.execute(MigrateOptions.createStatement(
-                            "SELECT keyspace_name, table_name, count FROM system_views.local_write_latency")
-                    .setNode(node))) {
+            for (Row row : source.execute(
+                    MigrateOptions.createStatement(WRITE_COUNT_QUERY).setNode(node))) {
                 if (keyspace.equals(row.getString(0)) && tableNames.contains(row.getString(1))) {
                     counts.put(
                             "table " + row.getString(1) + " on node " + MigrateOptions.formatAddress(node),

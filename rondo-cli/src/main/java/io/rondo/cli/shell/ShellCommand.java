@@ -2,15 +2,12 @@ package io.rondo.cli.shell;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.datastax.oss.driver.api.core.AllNodesFailedException;
 import com.datastax.oss.driver.api.core.CqlIdentifier;
 import com.datastax.oss.driver.api.core.CqlSession;
 import com.datastax.oss.driver.api.core.CqlSessionBuilder;
 import com.datastax.oss.driver.api.core.DriverException;
-import com.datastax.oss.driver.api.core.auth.AuthenticationException;
 import com.datastax.oss.driver.api.core.config.DefaultDriverOption;
 import com.datastax.oss.driver.api.core.config.DriverConfigLoader;
-import com.datastax.oss.driver.api.core.connection.ClosedConnectionException;
 import io.rondo.cli.CommandException;
 import io.rondo.cli.LoginOptions;
 import io.rondo.server.config.Addresses;
@@ -23,7 +20,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
@@ -137,29 +133,10 @@ public final class ShellCommand implements Callable<Integer> {
         try {
             return login.createConfigurer().apply(createBuilder()).build();
         } catch (DriverException | IllegalArgumentException e) {
-            Throwable cause = e instanceof AllNodesFailedException failure
-                    ? failure.getAllErrors().values().stream()
-                            .flatMap(List::stream)
-                            .findFirst()
-                            .orElse(e)
-                    : e;
             throw new CommandException(
-                    "cannot connect to " + host + ":" + port + ": " + describeConnectionFailure(cause), e);
+                    "cannot connect to " + host + ":" + port + ": "
+                            + login.createAdvice().describeFailure(e),
+                    e);
         }
-    }
-
-    private String describeConnectionFailure(Throwable failure) {
-        if (failure instanceof AuthenticationException && !login.hasUser()) {
-            return "the node requires a login; pass --user";
-        }
-        if (failure instanceof ClosedConnectionException) {
-            return "the node closed the connection; if it uses TLS, pass --tls-ca";
-        }
-        if (failure.getSuppressed().length > 0) {
-            return describeConnectionFailure(failure.getSuppressed()[0]);
-        }
-        return failure.getCause() == null
-                ? Objects.requireNonNullElse(failure.getMessage(), failure.toString())
-                : describeConnectionFailure(failure.getCause());
     }
 }

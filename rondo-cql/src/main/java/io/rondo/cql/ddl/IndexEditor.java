@@ -64,6 +64,10 @@ public final class IndexEditor {
             }
             throw invalid("Index '" + keyspace.name() + "." + name + "' already exists");
         }
+        if (statement.isUnique() && table.isMigrating()) {
+            // The statement would succeed before the rows that are still in the source have been checked.
+            throw invalid("A unique index cannot be added to table " + table + " until its migration is complete");
+        }
         Limits.check("number of indexes of table " + table, table.indexes().size() + 1, MAX_INDEX_COUNT);
         Index index = new Index(
                 name == null ? generateName(keyspace, table, column) : name,

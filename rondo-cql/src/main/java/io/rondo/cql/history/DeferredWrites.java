@@ -1,15 +1,12 @@
 package io.rondo.cql.history;
 
-import io.rondo.cql.command.ForwardingWorkspace;
 import io.rondo.cql.CqlException;
+import io.rondo.cql.command.ForwardingWorkspace;
 import io.rondo.cql.row.Cell;
 import io.rondo.cql.row.StoredRow;
 import io.rondo.protocol.api.Workspace;
 import io.rondo.protocol.bytes.ByteView;
-import io.rondo.protocol.ring.ClockGaps;
 import io.rondo.protocol.row.Change;
-import io.rondo.protocol.row.Page;
-import io.rondo.protocol.row.Span;
 import io.rondo.protocol.row.Write;
 import java.util.ArrayList;
 import java.util.List;

@@ -3,7 +3,6 @@ package io.rondo.cql.index;
 import io.rondo.cql.command.ForwardingWorkspace;
 import io.rondo.cql.command.IntervalUnion;
 import io.rondo.protocol.api.Workspace;
-import io.rondo.protocol.ring.ClockGaps;
 import io.rondo.protocol.row.Change;
 import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Page;

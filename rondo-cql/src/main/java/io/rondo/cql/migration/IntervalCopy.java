@@ -82,11 +82,12 @@ final class IntervalCopy {
     }
 
     private void convertPage(SourceReader.SourcePage page) {
+        copy.recordSourceRead();
         List<Row> rows =
                 copy.getSourceTable().convertRows(page.rows(), host.clock().getClusterMicros());
         checkOrder(rows);
         rowCount += rows.size();
-        copy.recordPage(
+        copy.setPageSize(
                 rows.isEmpty()
                         ? copy.getPageSize()
                         : Math.clamp((long) PAGE_BYTES * rows.size() / Row.countBytes(rows), 1, MAX_PAGE_SIZE));

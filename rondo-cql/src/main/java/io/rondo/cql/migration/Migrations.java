@@ -19,6 +19,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Semaphore;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** This node's part in the migrations of all tables. Thread-safe and non-blocking. */
 public final class Migrations {
@@ -33,6 +34,10 @@ public final class Migrations {
     private final Map<Integer, BackgroundCopy> copiesByTableId = new ConcurrentSkipListMap<>();
     private final Semaphore workers = new Semaphore(WORKER_COUNT);
     private volatile long examinedVersion;
+    private volatile Set<Integer> knownTableIds = Set.of();
+
+    /** The application's pause lasts until the last table exists, so the background copies yield to the creation of tables. */
+    private volatile boolean isSchemaGrowing;
 
     public Migrations(MigrationHost host) {
         this.host = host;
@@ -60,7 +65,7 @@ public final class Migrations {
     }
 
     /** The rows of {@code system_views.migrations}. */
-    public CompletableFuture<List<Map<String, Object>>> fetchRows() {
+    public CompletableFuture<List<Map<String, Object>>> fetchProgressRows() {
         List<Map<String, Object>> rows = new ArrayList<>();
         CompletableFuture<?> sequence = CompletableFuture.completedFuture(true);
         for (Table table : host.schema()
@@ -72,6 +77,24 @@ public final class Migrations {
             sequence = sequence.thenCompose(_ -> describeMigration(table)).thenAccept(rows::add);
         }
         return sequence.thenApply(_ -> rows);
+    }
+
+    /** The rows of {@code system_views.migration_sources}, which describe this node and need no read. */
+    public Stream<Map<String, Object>> streamSourceRows() {
+        return host.schema()
+                .getSnapshot()
+                .value()
+                .getTables()
+                .filter(Table::isMigrating)
+                .map(table -> {
+                    TableCopy copy = getCopy(table).getTableCopy();
+                    return Map.of(
+                            "keyspace_name", table.keyspace(),
+                            "table_name", table.name(),
+                            "source", requireNonNull(table.migration()).source().hosts(),
+                            "has_read_source", copy.hasReadSource(),
+                            "last_error", copy.getLastError());
+                });
     }
 
     private BackgroundCopy getCopy(Table table) {
@@ -87,7 +110,10 @@ public final class Migrations {
                 .getTables()
                 .filter(table -> table.isMigrating() && !schema.value().isRestoring())
                 .toList();
-        copiesByTableId.keySet().retainAll(tables.stream().map(Table::id).collect(Collectors.toSet()));
+        Set<Integer> tableIds = tables.stream().map(Table::id).collect(Collectors.toSet());
+        isSchemaGrowing = !knownTableIds.containsAll(tableIds);
+        knownTableIds = tableIds;
+        copiesByTableId.keySet().retainAll(tableIds);
         host.sources()
                 .retainConnections(tables.stream()
                         .map(table -> requireNonNull(table.migration()).source())
@@ -119,7 +145,7 @@ public final class Migrations {
 
     /** Each step takes a random table, so that small tables finish early. After a failure, the worker rests until {@link #resumeCopies}. */
     private void runWorker() {
-        List<BackgroundCopy> copies = new ArrayList<>(copiesByTableId.values());
+        List<BackgroundCopy> copies = new ArrayList<>(isSchemaGrowing ? List.of() : copiesByTableId.values());
         Collections.shuffle(copies, host.random());
         for (BackgroundCopy copy : copies) {
             CompletableFuture<?> step = copy.tryStartStep();
@@ -137,21 +163,12 @@ public final class Migrations {
     private CompletableFuture<Map<String, Object>> describeMigration(Table table) {
         Migration migration = requireNonNull(table.migration());
         Map<String, Object> row = new HashMap<>(Map.of(
-                "keyspace_name",
-                table.keyspace(),
-                "table_name",
-                table.name(),
-                "source",
-                migration.source().hosts(),
-                "is_complete",
-                migration.isComplete()));
+                "keyspace_name", table.keyspace(), "table_name", table.name(), "is_complete", migration.isComplete()));
         if (migration.isComplete()) {
             row.put("percent", 100);
             return CompletableFuture.completedFuture(row);
         }
         TableCopy copy = getCopy(table).getTableCopy();
-        row.put("has_read_source", copy.hasReadSource());
-        row.put("last_error", copy.getLastError());
         return sampleProgress(copy).thenApply(samples -> {
             row.put("percent", (int) Math.min(
                     99,

@@ -98,8 +98,11 @@ final class TableCopy {
         return isOvertaken;
     }
 
-    void recordPage(int nextPageSize) {
+    void setPageSize(int nextPageSize) {
         pageSize = nextPageSize;
+    }
+
+    void recordSourceRead() {
         hasReadSource = true;
     }
 

@@ -28,7 +28,10 @@ record SystemTableRead(Request request, Plan plan, Table table) {
             return new Transition.Await<>(IndexBuildRows.fetchRows(environment), rows -> readRows(rows::stream));
         }
         if (table.name().equals("migrations")) {
-            return new Transition.Await<>(environment.migrations().fetchRows(), rows -> readRows(rows::stream));
+            return new Transition.Await<>(environment.migrations().fetchProgressRows(), rows -> readRows(rows::stream));
+        }
+        if (table.name().equals("migration_sources")) {
+            return readRows(environment.migrations()::streamSourceRows);
         }
         return switch (table.keyspace()) {
             case SystemSchema.VIEWS_KEYSPACE ->

@@ -99,9 +99,12 @@ CREATE TABLE system_views.index_builds (
     keyspace_name text, index_name text, indexed_rows bigint, percent int, table_name text,
     PRIMARY KEY (keyspace_name, index_name));
 
+CREATE TABLE system_views.migration_sources (
+    keyspace_name text, table_name text, has_read_source boolean, last_error text, source text,
+    PRIMARY KEY (keyspace_name, table_name));
+
 CREATE TABLE system_views.migrations (
-    keyspace_name text, table_name text, estimated_rows bigint, has_read_source boolean, is_complete boolean,
-    last_error text, percent int, source text,
+    keyspace_name text, table_name text, estimated_rows bigint, is_complete boolean, percent int,
     PRIMARY KEY (keyspace_name, table_name));
 
 CREATE TABLE system_views.queries (

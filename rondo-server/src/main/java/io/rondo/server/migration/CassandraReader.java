@@ -19,7 +19,6 @@ import io.rondo.server.config.Addresses;
 import java.io.File;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -33,8 +32,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the sources of migrations through the Java driver. A node has no session, and no thread for one, until a table needs it. */
 public final class CassandraReader implements SourceReader {
-    private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(15);
-
     /** In driver.conf. A client waits for such a read, so it must not wait for a node that has stopped. */
     private static final String ON_DEMAND_PROFILE = "on-demand";
 
@@ -81,9 +78,8 @@ public final class CassandraReader implements SourceReader {
     public CompletableFuture<SourcePage> fetchPage(PageRequest request) {
         Migration migration = requireNonNull(request.table().migration());
         return getSession(migration.source())
-                .thenCompose(session -> session.prepareAsync(SimpleStatement.newInstance(request.query())
-                                .setTimeout(REQUEST_TIMEOUT)
-                                .setIdempotent(true))
+                .thenCompose(session -> session.prepareAsync(
+                                SimpleStatement.newInstance(request.query()).setIdempotent(true))
                         .thenCompose(query -> session.executeAsync(query.bind(request.firstToken(), request.lastToken())
                                 .setConsistencyLevel(DefaultConsistencyLevel.valueOf(migration.consistency()))
                                 .setExecutionProfileName(
