@@ -22,6 +22,11 @@ public abstract class ForwardingWorkspace implements Workspace {
     }
 
     @Override
+    public boolean isWritten(byte[] key) {
+        return workspace.isWritten(key);
+    }
+
+    @Override
     public Page scan(Span span) {
         return workspace.scan(span);
     }

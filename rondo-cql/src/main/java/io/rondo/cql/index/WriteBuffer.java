@@ -68,11 +68,6 @@ final class WriteBuffer extends ForwardingWorkspace {
     }
 
     @Override
-    public boolean isWritten(byte[] key) {
-        return workspace.isWritten(key);
-    }
-
-    @Override
     public Page scan(Span span) {
         return recordRows(span, workspace.scan(span));
     }
