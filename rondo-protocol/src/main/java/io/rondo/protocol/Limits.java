@@ -13,7 +13,7 @@ package io.rondo.protocol;
  * @param maxLargeBytes the bytes of large commands in flight at which further ones wait
  * @param maxUnsyncedBytes the unsynced bytes of the journal above which no new transaction may add to it
  * @param maxChainLength the pending transactions below a token's fence at which further commands on it wait
- * @param maxBlockedCommands the multi-token commands that wait for another on their tokens, at which no further ones start
+ * @param maxChainMicros the expected wait for dependencies above which a multi-token command yields to the batches of its tokens
  * @param leaseMicros the time after which work in flight stops counting toward a limit that other tokens share
  * @param longWaitMicros the wait for dependencies from which a transaction's tokens count as contended
  * @param minStallMicros the shortest time without progress after which a token counts as blocked
@@ -30,7 +30,7 @@ public record Limits(
         int maxLargeBytes,
         long maxUnsyncedBytes,
         int maxChainLength,
-        int maxBlockedCommands,
+        long maxChainMicros,
         long leaseMicros,
         long longWaitMicros,
         long minStallMicros,
@@ -54,7 +54,7 @@ public record Limits(
                 /* maxLargeBytes= */ 2 << 20,
                 /* maxUnsyncedBytes= */ 64 << 20,
                 /* maxChainLength= */ 4,
-                /* maxBlockedCommands= */ 4,
+                /* maxChainMicros= */ requestTimeoutMicros / 10,
                 /* leaseMicros= */ requestTimeoutMicros / 3,
                 /* longWaitMicros= */ requestTimeoutMicros / 30,
                 /* minStallMicros= */ requestTimeoutMicros / 15,

@@ -12,10 +12,10 @@ import java.util.OptionalLong;
 final class BatchBuilder {
     private static final int MAX_BYTES = 1 << 20;
     private static final int MAX_TOKENS = 1024;
-    private static final int MAX_READ_ONLY_COMMANDS = 32;
 
     // The approximate processor time of a batch. See journal/hot-tokens.md.
     private static final long MICROS_PER_COMMAND = 3;
+    private static final long MICROS_PER_SNAPSHOT = 28;
     private static final long MICROS_PER_TOKEN = 12;
 
     private final List<Request> requests;
@@ -38,8 +38,10 @@ final class BatchBuilder {
         return requests.size() < maxCommandCount
                 && byteCount < MAX_BYTES
                 && tokens.size() < MAX_TOKENS
-                && requests.size() * MICROS_PER_COMMAND + tokens.size() * MICROS_PER_TOKEN < budgetMicros
-                && readOnlyCount < MAX_READ_ONLY_COMMANDS
+                && requests.size() * MICROS_PER_COMMAND
+                                + readOnlyCount * MICROS_PER_SNAPSHOT
+                                + tokens.size() * MICROS_PER_TOKEN
+                        < budgetMicros
                 && (requests.size() == readOnlyCount || request.command.isReadOnly() || !request.hasLimitedRead());
     }
 

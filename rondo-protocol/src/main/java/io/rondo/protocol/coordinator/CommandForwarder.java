@@ -54,8 +54,9 @@ public final class CommandForwarder {
             this.nodeId = nodeId;
             this.homeToken = homeToken;
             this.destination = getDestination(nodeId);
-            boolean isAlive = batcher.scheduler.getNowMicros() - destination.lastResponseMicros
-                    <= batcher.getLongWaitMicros(batcher.getShards(homeToken));
+            boolean isAlive = !coordinator.failureDetector.isSuspected(nodeId)
+                    && batcher.scheduler.getNowMicros() - destination.lastResponseMicros
+                            <= batcher.getLongWaitMicros(batcher.getShards(homeToken));
             this.incarnation = nodeId == coordinator.self.getNodeId()
                     ? coordinator.self.getIncarnation()
                     : isAlive ? destination.incarnation : UNKNOWN_INCARNATION;
@@ -192,8 +193,11 @@ public final class CommandForwarder {
             request.succeed(entry.result());
         } else if (entry.hasTimedOut()) {
             request.fail(Failure.TIMEOUT);
+        } else if (getReturnMicros(transfer) >= request.deadlineMicros) {
+            request.refuse(); // It has expired in a backlog, which a transaction of this engine would only delay.
         } else {
-            coordinateLocally(request);
+            request.mayForward = false;
+            batcher.enqueueRequest(request);
         }
     }
 
@@ -203,11 +207,6 @@ public final class CommandForwarder {
             transfer.retry.cancel();
         }
         return transfer.requestsBySequence.remove(sequence);
-    }
-
-    private void coordinateLocally(Request request) {
-        request.mayForward = false;
-        batcher.enqueueRequest(request);
     }
 
     private void sendTransfer(Transfer transfer) {
@@ -281,9 +280,13 @@ public final class CommandForwarder {
         return 2 * batcher.roundTrips.getTimeoutMicros(batcher.getShards(transfer.homeToken));
     }
 
+    /** A command that starts at its deadline must still have the time for both messages. */
+    private long getReturnMicros(Transfer transfer) {
+        return batcher.scheduler.getNowMicros() + batcher.roundTrips.getExpectedMicros(transfer.nodeId);
+    }
+
     private ForwardedCommands createMessage(Transfer transfer) {
-        // A command that starts at its deadline must still have the time for both messages.
-        long returnMicros = batcher.scheduler.getNowMicros() + batcher.roundTrips.getExpectedMicros(transfer.nodeId);
+        long returnMicros = getReturnMicros(transfer);
         List<ForwardedCommands.Entry> entries = new ArrayList<>(transfer.requestsBySequence.size());
         for (Long2ObjectMap.Entry<Request> entry : transfer.requestsBySequence.long2ObjectEntrySet()) {
             Request request = entry.getValue();

@@ -135,18 +135,10 @@ final class CommandQueue implements ProposalListener {
     private void requeueUnanswered(List<Request> batch) {
         for (int index = batch.size() - 1; index >= 0; index--) {
             Request request = batch.get(index);
-            if (request.isAnswered) {
-                releaseClaims(request);
-            } else {
+            if (!request.isAnswered) {
                 request.releaseBytes();
                 addRequest(request);
             }
-        }
-    }
-
-    void releaseClaims(Request request) {
-        if (kind == Kind.SINGLE_COMMAND) {
-            batcher.conflicts.releaseClaims(request);
         }
     }
 
@@ -162,12 +154,12 @@ final class CommandQueue implements ProposalListener {
         long nowMicros = batcher.scheduler.getNowMicros();
         while (!waiting.isEmpty()
                 && (nowMicros >= waiting.element().deadlineMicros || batcher.capacity.isShedding(token))) {
-            Request request = waiting.remove();
-            releaseClaims(request);
-            request.refuse();
+            waiting.remove().refuse();
         }
-        if (kind == Kind.CONTENDED_GROUP && batcher.contendedTokens.getHomeToken(token) != token) {
-            // The group has been merged into another.
+        if (kind == Kind.SINGLE_COMMAND
+                ? !waiting.isEmpty() && batcher.conflicts.isContended(waiting.element())
+                : kind == Kind.CONTENDED_GROUP && batcher.contendedTokens.getHomeToken(token) != token) {
+            // The commands have joined another group.
             List<Request> requests = waiting.stream().sorted(Request.AGE_ORDER).toList();
             waiting.clear();
             requests.forEach(batcher::enqueueRequest);
@@ -246,14 +238,8 @@ final class CommandQueue implements ProposalListener {
             Capacity.Turn turn = hasExecutedLast || request.hasWaited ? Capacity.Turn.GRANTED : Capacity.Turn.LAST;
             Bottleneck bottleneck = batcher.capacity.findWriteBottleneck(request.command, request.encoded.length, turn);
             if (request.schemaVersion < batcher.schemaFence.getAsLong()) {
-                releaseClaims(request);
                 request.fail(Failure.STALE_SCHEMA);
             } else if (bottleneck != null) {
-                if (kind == Kind.SINGLE_COMMAND && bottleneck.reason() == Failure.REPLICAS_BUSY) {
-                    request.claimingQueue = this;
-                } else {
-                    releaseClaims(request);
-                }
                 batcher.admission.holdOrRefuse(request, bottleneck);
             } else if (request.hasAnyToken(excludedTokens) || !batch.acceptsAnchor(anchorToken)) {
                 excluded.add(request);

@@ -1,73 +1,50 @@
 package io.rondo.protocol.coordinator;
 
-import static java.util.Objects.requireNonNull;
-
-import io.rondo.protocol.Limits;
 import io.rondo.protocol.host.Event;
 import io.rondo.protocol.ring.Shards;
-import io.rondo.protocol.runtime.Scheduler;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayDeque;
-import java.util.Comparator;
-import java.util.LinkedHashMap;
-import java.util.List;
+import java.util.HashMap;
 import java.util.Map;
-import java.util.PriorityQueue;
-import java.util.Queue;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
- * Decides whether a multi-token command runs alone, waits for another, or joins a batch. Transactions that share a token execute one
- * after another. Single commands form many short chains, which advance in parallel. The batches of a queue form one chain,
- * and that pays only if a batch has several commands on the same token. See journal/preferred-coordinators.md.
+ * Decides whether a multi-token command runs alone or joins a batch. Transactions that share a token execute one after another. Single
+ * commands form many short chains, which advance in parallel. The batches of a queue form one chain, and that pays only if a batch has
+ * several commands on the same token. See journal/preferred-coordinators.md.
+ *
+ * <p>A window limits the single commands to the number that keeps the peers busy, because their conflicts grow with the square of that
+ * number. Each replica set in use may take an equal share even of a full window, because the commands of a slow one would fill it.
  */
 final class ConflictScheduler {
+    private static final int MIN_WINDOW_CAPACITY = 128;
 
-    /** @param requests oldest first, and never empty */
-    private record Backlog(Shards shards, ArrayDeque<Request> requests) {
-        static final Comparator<Backlog> ARRIVAL_ORDER =
-                Comparator.comparingLong(backlog -> backlog.requests().element().arrivalMicros);
+    /** The window allows one command in this time, which is more than an event loop can process. */
+    private static final long MICROS_PER_COMMAND = 40;
+
+    /** A command that shares a token with another in the window takes so many slots. The window thus shrinks as conflicts increase. */
+    private static final int SLOTS_PER_CONFLICT = 16;
+
+    /** The commands whose slowest replica set is the same. */
+    private static final class Share {
+        final ArrayDeque<Request> backlog = new ArrayDeque<>(1);
+        int usedSlotCount;
     }
 
-    /** @param timer batches the command if it is still blocked */
-    private record BlockedCommand(Shards shards, Scheduler.Timer timer) {}
-
     private final Batcher batcher;
-    private final Limits limits;
-    private final Scheduler scheduler;
-    private final ContendedTokens contendedTokens;
-    private final Long2ObjectMap<CommandQueue> queuesByHomeToken = new Long2ObjectOpenHashMap<>();
-
     private final ContentionDetector detector;
-    private final CommandWindow window;
-
-    /** The commands of this iteration. They are examined together, so that the first of a burst know of the last. */
-    private final ArrayDeque<Request> arrivals = new ArrayDeque<>();
-
-    /**
-     * The commands that have not been examined, because {@code maxBlockedCommands} others are blocked or {@link #window} is full, by their
-     * slowest replica set.
-     */
-    private final Map<Shards, Backlog> backlogs = new LinkedHashMap<>();
-
-    /** The commands that wait for a claim to end. */
-    private final Map<Request, BlockedCommand> blocked = new LinkedHashMap<>();
-
-    /** The tokens of the commands that run alone. */
-    private final LongSet singleClaims = new LongOpenHashSet();
-
+    private final Long2ObjectMap<CommandQueue> queuesByHomeToken = new Long2ObjectOpenHashMap<>();
+    private final Map<Shards, Share> shares = new HashMap<>();
+    private final Long2IntOpenHashMap runningCountsByToken = new Long2IntOpenHashMap();
+    private int usedSlotCount;
     private int unansweredCount;
-    private boolean isAdvanceScheduled;
 
     ConflictScheduler(Batcher batcher) {
         this.batcher = batcher;
-        this.limits = batcher.settings.limits();
-        this.scheduler = batcher.scheduler;
-        this.contendedTokens = batcher.contendedTokens;
-        this.detector = new ContentionDetector(contendedTokens);
-        this.window = new CommandWindow(batcher, this::examineBacklogs);
+        this.detector = new ContentionDetector(batcher.contendedTokens);
     }
 
     int getUnansweredCount() {
@@ -83,49 +60,68 @@ final class ConflictScheduler {
     void onAnswered(Request request) {
         unansweredCount--;
         detector.removeRequest(request);
+        request.windowLease.runIfScheduled();
     }
 
+    /** Examines {@code request} after the inputs of this iteration, so that the first commands of a burst know of the last. */
     void addRequest(Request request) {
-        arrivals.add(request);
-        scheduleAdvance();
-    }
-
-    private void examineArrival(Request request) {
-        if (request.senderHomeToken != Request.NO_HOME_TOKEN
-                || contendedTokens.containsAny(request.command.getTokens())) {
-            batchRequest(request);
-            return;
-        }
-        Shards shards = findSlowestShards(request.command.getTokens());
-        if (!backlogs.isEmpty() || !tryDispatchRequest(request, shards)) {
-            backlogs.computeIfAbsent(shards, _ -> new Backlog(shards, new ArrayDeque<>()))
-                    .requests()
-                    .add(request);
-        }
+        batcher.scheduler.defer(() -> {
+            request.windowLease.runIfScheduled();
+            if (isContended(request)) {
+                batchRequest(request);
+                return;
+            }
+            Shards shards = findSlowestShards(request.command.getTokens());
+            Share share = shares.computeIfAbsent(shards, _ -> new Share());
+            if (request.hasWaited) {
+                startAlone(request, share, shards); // It would otherwise lose its turn for a credit.
+            } else {
+                share.backlog.add(request);
+                advanceBacklog(shards);
+            }
+        });
     }
 
     void removeQueue(long homeToken, CommandQueue queue) {
         queuesByHomeToken.remove(homeToken, queue);
     }
 
-    /** Called when {@code request}, which was started alone, leaves its queue. */
-    void releaseClaims(Request request) {
-        window.removeRequest(request);
-        for (long token : request.command.getTokens()) {
-            singleClaims.remove(token);
+    /**
+     * Returns whether a single command should be invalidated and batched, because the {@code votes} of its first attempt show a chain
+     * that would take too long. Each link takes at least the {@code elapsedMicros} of a vote, and a committed one cannot be withdrawn.
+     */
+    boolean shouldYield(Request request, long[] tokens, VoteCount votes, long elapsedMicros) {
+        long maxLength = Math.max(1, batcher.settings.limits().maxChainMicros() / Math.max(1, elapsedMicros));
+        if (votes.holdsOnEveryToken(index -> votes.countConflicts(index) <= maxLength)) {
+            return false;
         }
-        if (!(blocked.isEmpty() && backlogs.isEmpty())) {
-            scheduleAdvance();
+        request.mayYield = false;
+        // The invalidation and the forwarding take about three round trips, and a timeout is about two.
+        long retryMicros = 3 * batcher.roundTrips.getTimeoutMicros(findSlowestShards(tokens)) / 2;
+        if (batcher.scheduler.getNowMicros() + retryMicros >= request.deadlineMicros) {
+            return false;
+        }
+        batcher.observer.countEvent(Event.COMMAND_YIELDED);
+        batcher.contendedTokens.markGroup(
+                IntStream.range(0, tokens.length)
+                        .filter(index -> votes.countConflicts(index) > 0)
+                        .mapToLong(index -> tokens[index])
+                        .toArray(),
+                Request.NO_HOME_TOKEN);
+        return true;
+    }
+
+    /** Detects a chain of committed transactions, which votes do not list. */
+    void onExecutedAlone(long[] tokens, long commitMicros, long waitMicros) {
+        if (waitMicros >= ContentionDetector.CHAIN_LENGTH * commitMicros
+                && waitMicros >= batcher.roundTrips.getTimeoutMicros(findSlowestShards(tokens))) {
+            LongStream.of(tokens).forEach(batcher.contendedTokens::markToken);
         }
     }
 
-    /** Detects a chain through other coordinators. Each of its links takes about as long as a commit. */
-    void onExecutedAlone(long[] tokens, long commitMicros, long waitMicros) {
-        if (waitMicros >= Math.max(batcher.settings.minRetryMicros(), ContentionDetector.CHAIN_LENGTH * commitMicros)) {
-            for (long token : tokens) {
-                contendedTokens.markToken(token);
-            }
-        }
+    boolean isContended(Request request) {
+        return request.senderHomeToken != Request.NO_HOME_TOKEN
+                || batcher.contendedTokens.containsAny(request.command.getTokens());
     }
 
     private Shards findSlowestShards(long[] tokens) {
@@ -142,99 +138,63 @@ final class ConflictScheduler {
         return slowestShards;
     }
 
-    private void scheduleAdvance() {
-        if (!isAdvanceScheduled) {
-            isAdvanceScheduled = true;
-            scheduler.defer(this::startUnblockedRequests);
-        }
-    }
-
-    /** Takes the oldest command of the replica sets that can start one. */
-    private void examineBacklogs() {
-        Queue<Backlog> candidates = new PriorityQueue<>(Backlog.ARRIVAL_ORDER);
-        candidates.addAll(backlogs.values());
-        while (!candidates.isEmpty()) {
-            Backlog backlog = candidates.remove();
-            if (!tryDispatchRequest(backlog.requests().element(), backlog.shards())) {
-                continue;
-            }
-            backlog.requests().remove();
-
-            if (backlog.requests().isEmpty()) {
-                backlogs.remove(backlog.shards());
+    private void advanceBacklog(Shards shards) {
+        Share share = shares.get(shards);
+        while (share != null && !share.backlog.isEmpty()) {
+            if (batcher.scheduler.getNowMicros() >= share.backlog.element().deadlineMicros) {
+                share.backlog.remove().refuse();
+            } else if (isContended(share.backlog.element())) {
+                batchRequest(share.backlog.remove());
+            } else if (hasRoom(share, shards)) {
+                startAlone(share.backlog.remove(), share, shards);
             } else {
-                candidates.add(backlog);
+                return;
             }
+        }
+        if (share != null && share.usedSlotCount == 0) {
+            shares.remove(shards);
         }
     }
 
-    /** Returns whether {@code request} was refused, batched, blocked or started. */
-    private boolean tryDispatchRequest(Request request, Shards shards) {
-        long[] tokens = request.command.getTokens();
-        if (scheduler.getNowMicros() >= request.deadlineMicros) {
-            request.refuse();
-        } else if (contendedTokens.containsAny(tokens)) {
-            batchRequest(request);
-        } else if (isBlockedLimitReached(shards) || !window.tryMakeRoom(shards)) {
-            return false;
-        } else if (isClaimed(tokens)) {
-            blockRequest(request, shards);
-        } else {
-            startAlone(request, shards);
+    /** The capacity follows the lowest round trip, because a current one would grow with the queue that the window limits. */
+    private boolean hasRoom(Share share, Shards shards) {
+        if (usedSlotCount < MIN_WINDOW_CAPACITY) {
+            return true;
         }
-        return true;
+        long capacity = Math.max(
+                MIN_WINDOW_CAPACITY, batcher.roundTrips.getMinMajorityRoundTripMicros(shards) / MICROS_PER_COMMAND);
+        return usedSlotCount < capacity || (long) share.usedSlotCount * shares.size() < capacity;
     }
 
-    /** The limit stops only the replica sets that have a blocked command. */
-    private boolean isBlockedLimitReached(Shards shards) {
-        return blocked.size() >= limits.maxBlockedCommands()
-                && blocked.values().stream()
-                        .anyMatch(command -> command.shards().equals(shards));
-    }
-
-    private void blockRequest(Request request, Shards shards) {
-        batcher.observer.countEvent(Event.COMMAND_BLOCKED);
-        Scheduler.Timer timer = scheduler.schedule(batcher.getLongWaitMicros(shards), () -> {
-            blocked.remove(request);
-            for (long token : request.command.getTokens()) {
-                if (singleClaims.contains(token)) {
-                    contendedTokens.markToken(token);
-                }
-            }
-            addRequest(request);
+    /** A command that is overdue may be stuck, and leaves the window. */
+    private void startAlone(Request request, Share share, Shards shards) {
+        int slotCount = addRunningCounts(request, 1) ? SLOTS_PER_CONFLICT : 1;
+        usedSlotCount += slotCount;
+        share.usedSlotCount += slotCount;
+        request.mayYield = !request.isRetry;
+        request.windowLease = batcher.scheduler.schedule(batcher.getLongWaitMicros(shards), () -> {
+            addRunningCounts(request, -1);
+            usedSlotCount -= slotCount;
+            share.usedSlotCount -= slotCount;
+            batcher.scheduler.defer(() -> advanceBacklog(shards));
         });
-        blocked.put(request, new BlockedCommand(shards, timer));
-    }
-
-    private void startUnblockedRequests() {
-        isAdvanceScheduled = false;
-        while (!arrivals.isEmpty()) {
-            examineArrival(arrivals.remove());
-        }
-        for (Request request : List.copyOf(blocked.keySet())) {
-            if (contendedTokens.containsAny(request.command.getTokens())) {
-                requireNonNull(blocked.remove(request)).timer().cancel();
-                batchRequest(request);
-            } else if (!isClaimed(request.command.getTokens())) {
-                BlockedCommand command = requireNonNull(blocked.remove(request));
-                command.timer().cancel();
-                startAlone(request, command.shards());
-            }
-        }
-        examineBacklogs();
-    }
-
-    private void startAlone(Request request, Shards shards) {
-        for (long token : request.command.getTokens()) {
-            singleClaims.add(token);
-        }
-        window.addRequest(request, shards);
         new CommandQueue(batcher, 0, CommandQueue.Kind.SINGLE_COMMAND).addRequest(request);
+    }
+
+    /** Returns whether the count of a token of {@code request} was above 0. */
+    private boolean addRunningCounts(Request request, int difference) {
+        boolean wasRunning = false;
+        for (long token : request.command.getTokens()) {
+            wasRunning |= runningCountsByToken.addTo(token, difference) > 0;
+            runningCountsByToken.remove(token, 0);
+        }
+        return wasRunning;
     }
 
     /** A command is forwarded again only to a lower home token, so it cannot circulate. */
     private void batchRequest(Request request) {
-        long homeToken = contendedTokens.mergeGroups(request.command.getTokens(), request.senderHomeToken);
+        request.mayYield = false;
+        long homeToken = batcher.contendedTokens.mergeGroups(request.command.getTokens(), request.senderHomeToken);
         if (homeToken >= request.senderHomeToken || !batcher.getForwarder().tryForward(request, homeToken)) {
             batcher.observer.countEvent(Event.COMMAND_BATCHED);
             queuesByHomeToken
@@ -242,14 +202,5 @@ final class ConflictScheduler {
                             homeToken, _ -> new CommandQueue(batcher, homeToken, CommandQueue.Kind.CONTENDED_GROUP))
                     .addRequest(request);
         }
-    }
-
-    private boolean isClaimed(long[] tokens) {
-        for (long token : tokens) {
-            if (singleClaims.contains(token)) {
-                return true;
-            }
-        }
-        return false;
     }
 }

@@ -43,12 +43,16 @@ final class ContendedTokens {
     }
 
     boolean containsAny(long[] tokens) {
+        return findHomeToken(tokens) != Request.NO_HOME_TOKEN;
+    }
+
+    /** The lowest home token of the contended ones of {@code tokens}, or {@link Request#NO_HOME_TOKEN}. */
+    long findHomeToken(long[] tokens) {
+        long homeToken = Request.NO_HOME_TOKEN;
         for (long token : tokens) {
-            if (findHint(token) != null) {
-                return true;
-            }
+            homeToken = findHint(token) == null ? homeToken : Math.min(homeToken, getHomeToken(token));
         }
-        return false;
+        return homeToken;
     }
 
     long[] selectContended(long[] tokens) {
@@ -59,10 +63,7 @@ final class ContendedTokens {
 
     /** Merges the groups of the contended ones of {@code tokens} with that of {@code otherToken}, and returns the home token. */
     long mergeGroups(long[] tokens, long otherToken) {
-        long homeToken = getHomeToken(otherToken);
-        for (long token : tokens) {
-            homeToken = findHint(token) == null ? homeToken : Math.min(homeToken, getHomeToken(token));
-        }
+        long homeToken = Math.min(getHomeToken(otherToken), findHomeToken(tokens));
         long[] contendedTokens = selectContended(tokens);
         for (long token : contendedTokens) {
             long previousHomeToken = getHomeToken(token);

@@ -4,21 +4,26 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.SequencedSet;
+import java.util.Set;
 
 /**
  * Finds contended tokens among the latest unanswered multi-token commands of an engine. Older ones are ignored, because any backlog that is
  * long enough has conflicts, although its commands would not meet.
  */
 final class ContentionDetector {
-    /** A token is contended once this many commands have it. */
+    /** A token is contended once this many commands have it, and one of each {@link #COMMANDS_PER_CHAIN_LINK}. */
     static final int CHAIN_LENGTH = 4;
 
-    /** So are the tokens that connect this many commands. That takes fewer than about four tokens in use for each of the latest commands. */
+    private static final int COMMANDS_PER_CHAIN_LINK = 64;
+
+    /** The commands that other tokens must connect to show that few tokens are in use. */
     private static final int GROUP_SIZE = 16;
+
+    /** One of so many commands must then also be connected, or already in their group. */
+    private static final int COMMANDS_PER_CONFLICT = 16;
 
     /**
      * A command marks no token whose chain is this many times shorter than its longest. A buyer in a drop would otherwise join the group,
@@ -58,13 +63,18 @@ final class ContentionDetector {
             int chainLength = requestsByToken.get(token).size();
             if (chainLength > 1 && chainLength * MAX_CHAIN_RATIO > maxChainLength) {
                 sharedCount++;
-                if (chainLength >= CHAIN_LENGTH) {
+                if (chainLength >= getMinChainLength()) {
                     contendedTokens.markToken(token);
                 }
             }
         }
-        if (sharedCount > (maxChainLength >= CHAIN_LENGTH ? 1 : 0)) {
-            markGroupIfLarge(request);
+        long[] tokens = request.command.getTokens();
+        if (sharedCount <= (maxChainLength >= getMinChainLength() ? 1 : 0)) {
+            return;
+        } else if (contendedTokens.selectContended(tokens).length < tokens.length) {
+            markAllIfConnected(tokens);
+        } else {
+            contendedTokens.mergeGroups(tokens, Request.NO_HOME_TOKEN);
         }
     }
 
@@ -80,25 +90,40 @@ final class ContentionDetector {
         }
     }
 
-    /** Searches breadth first through shared tokens. */
-    private void markGroupIfLarge(Request first) {
-        List<Request> group = new ArrayList<>(List.of(first));
-        LongArrayList sharedTokens = new LongArrayList();
-        for (int index = 0; index < group.size() && group.size() < GROUP_SIZE; index++) {
-            for (long token : group.get(index).command.getTokens()) {
-                ArrayDeque<Request> chain = requestsByToken.get(token);
-                if (chain.size() > 1 && sharedTokens.size() < GROUP_SIZE && !sharedTokens.contains(token)) {
-                    sharedTokens.add(token);
-                    chain.stream()
-                            .limit(GROUP_SIZE)
-                            .filter(other -> !group.contains(other))
-                            .toList()
-                            .forEach(group::add);
-                }
+    private int getMinChainLength() {
+        return Math.max(CHAIN_LENGTH, requests.size() / COMMANDS_PER_CHAIN_LINK);
+    }
+
+    /**
+     * Marks the tokens of all commands that no other group has, because batches that conflict with single commands and with each other are far slower than either alone.
+     * The search passes over a token with a long chain, whose commands prove nothing about their other tokens.
+     */
+    private void markAllIfConnected(long[] firstTokens) {
+        Set<Request> group = new HashSet<>();
+        LongArrayList tokens = new LongArrayList(firstTokens);
+        for (int index = 0; index < tokens.size(); index++) {
+            ArrayDeque<Request> chain = requestsByToken.get(tokens.getLong(index));
+            if (chain.size() < MAX_REQUEST_COUNT / COMMANDS_PER_CHAIN_LINK) {
+                chain.stream()
+                        .filter(group::add)
+                        .forEach(request -> tokens.addElements(tokens.size(), request.command.getTokens()));
             }
         }
-        if (group.size() >= GROUP_SIZE) {
-            contendedTokens.markGroup(sharedTokens.toLongArray(), Request.NO_HOME_TOKEN);
+        if (group.size() < GROUP_SIZE) {
+            return;
+        }
+        long homeToken = contendedTokens.findHomeToken(tokens.toLongArray());
+        for (Request request : requests) {
+            long otherHomeToken = contendedTokens.findHomeToken(request.command.getTokens());
+            if (otherHomeToken == Request.NO_HOME_TOKEN || otherHomeToken == homeToken) {
+                tokens.addElements(tokens.size(), request.command.getTokens());
+            }
+            if (otherHomeToken != Request.NO_HOME_TOKEN && otherHomeToken == homeToken) {
+                group.add(request);
+            }
+        }
+        if (group.size() >= requests.size() / COMMANDS_PER_CONFLICT) {
+            contendedTokens.markGroup(tokens.toLongArray(), Request.NO_HOME_TOKEN);
         }
     }
 }

@@ -183,7 +183,11 @@ final class Proposal {
         if (phase.compareTo(ProposalPhase.ACCEPTING) > 0) {
             return;
         }
-        if (votes.isUnanimous()) {
+        if (phase == ProposalPhase.VOTING
+                && batch.getFirst()
+                        .shouldYield(definition.tokens(), votes, coordinator.scheduler.getNowMicros() - startMicros)) {
+            abandon();
+        } else if (votes.isUnanimous()) {
             decide(votes.createFastCommit(), Event.COMMIT_UNANIMOUS);
         } else if (phase == ProposalPhase.VOTING && !isChoiceScheduled) {
             // The other votes often arrive in the same loop iteration, which saves the commit record and its sync.

@@ -38,10 +38,10 @@ final class Request implements Waiter {
     boolean isAnswered;
     /** Whether its turn has come in the queue of a bottleneck, and it has not been proposed since. */
     boolean hasWaited;
-    /** The queue that keeps the claims on the tokens while this request waits for a window. */
-    @Nullable
-    CommandQueue claimingQueue;
+    /** Whether the first transaction of a single command is collecting votes. See {@link ConflictScheduler#shouldYield}. */
+    boolean mayYield;
 
+    Scheduler.Timer windowLease = Scheduler.Timer.NONE;
     boolean mayForward = true;
     /** Whether another coordinator may run the command too, so that no failure is definite. */
     boolean mayHaveRun;
@@ -94,21 +94,12 @@ final class Request implements Waiter {
 
     @Override
     public void resume() {
-        CommandQueue queue = claimingQueue;
-        claimingQueue = null;
         hasWaited = true;
-        if (queue == null) {
-            batcher.enqueueRequest(this);
-        } else {
-            queue.addRequest(this);
-        }
+        batcher.enqueueRequest(this);
     }
 
     @Override
     public void fail(Failure failure) {
-        if (claimingQueue != null) {
-            claimingQueue.releaseClaims(this);
-        }
         markAnswered();
         Failure reportedFailure = mayHaveRun ? Failure.TIMEOUT : failure;
         if (senderHomeToken == NO_HOME_TOKEN) {
@@ -124,6 +115,10 @@ final class Request implements Waiter {
         fail(bottleneck == null ? Failure.CONTENTION : bottleneck.reason());
     }
 
+    boolean shouldYield(long[] tokens, VoteCount votes, long elapsedMicros) {
+        return mayYield && batcher.conflicts.shouldYield(this, tokens, votes, elapsedMicros);
+    }
+
     void succeed(byte[] result) {
         markAnswered();
         callback.onSuccess(result);
@@ -134,9 +129,7 @@ final class Request implements Waiter {
     }
 
     void releaseBytes() {
-        if (byteLease.isScheduled()) {
-            byteLease.runNow();
-        }
+        byteLease.runIfScheduled();
     }
 
     /** A read with a limit is only right on the stored rows, not on those that earlier commands of a batch changed. */

@@ -10,8 +10,8 @@ public enum Event {
     COMMAND_RECOVERED,
     /** Client commands queued again because their transaction was invalidated. */
     COMMAND_RETRIED,
-    /** A multi-token command waited for another of this engine. */
-    COMMAND_BLOCKED,
+    /** A multi-token command was invalidated, because its votes showed a long chain. */
+    COMMAND_YIELDED,
     /** A multi-token command joined the batches of contended commands. */
     COMMAND_BATCHED,
     /** A contended command was sent to its preferred coordinator. */

@@ -39,6 +39,12 @@ public final class Scheduler {
             dueTask.run();
         }
 
+        public void runIfScheduled() {
+            if (task != null) {
+                runNow();
+            }
+        }
+
         public void cancel() {
             if (task != null) {
                 task = null;

@@ -120,7 +120,7 @@ public record Parameters(
                 /* maxLargeBytes= */ (int) random.nextLogUniform(50, 1_000),
                 /* maxUnsyncedBytes= */ random.nextLogUniform(2_000, 100_000),
                 /* maxChainLength= */ random.nextInt(1, 4),
-                /* maxBlockedCommands= */ random.nextInt(1, 4),
+                /* maxChainMicros= */ random.nextLogUniform(100, 100_000),
                 /* leaseMicros= */ requestTimeoutMicros / random.nextLogUniform(3, 50),
                 /* longWaitMicros= */ requestTimeoutMicros / random.nextLogUniform(30, 200),
                 /* minStallMicros= */ requestTimeoutMicros / random.nextLogUniform(15, 100),

@@ -51,15 +51,31 @@ class CommandWindowScenarioTest {
     }
 
     @Test
-    void fourConflictsCloseTheWindow() {
+    void eightConflictsCloseTheWindow() {
         IntStream.of(1, 2, 3).forEach(nodeId -> scenario.getMachine(nodeId).setExtraSyncMicros(2 * MILLISECOND));
+        scenario.awaitSuccess(scenario.append(7, TOKEN_A2, TOKEN_B - 1));
+        scenario.runFor(10 * MILLISECOND);
+        int initialCount = proposals.getPayloads().size();
         List<Operation> writes = IntStream.range(0, 40)
                 .mapToObj(index -> scenario.append(7, TOKEN_A + index / 2, TOKEN_B + index))
                 .toList();
         scenario.runFor(MILLISECOND);
 
-        assertThat(proposals.getPayloads()).hasSize(4);
+        assertThat(proposals.getPayloads()).hasSize(initialCount + 16);
         writes.forEach(scenario::awaitSuccess);
+    }
+
+    /** U147. */
+    @Test
+    void conflictsOnALongLinkDelayNoOtherCommand() {
+        ContentionScenarioTest.delayPackets(scenario, sentTo(7), 30 * MILLISECOND);
+        scenario.awaitSuccess(scenario.append(7, TOKEN_A2));
+        IntStream.range(0, 40).forEach(index -> scenario.append(7, TOKEN_A + index / 2, TOKEN_A + 100 + index));
+
+        Operation write = scenario.append(7, TOKEN_A + 200, TOKEN_A + 201);
+        scenario.runFor(40 * MILLISECOND);
+
+        assertThat(write.isSuccessful()).isTrue();
     }
 
     @Test

@@ -15,6 +15,7 @@ import io.rondo.protocol.host.Event;
 import io.rondo.protocol.message.CommandResults;
 import io.rondo.protocol.message.ForwardedCommands;
 import io.rondo.protocol.message.PreAccept;
+import io.rondo.protocol.message.Vote;
 import io.rondo.protocol.ring.NodeSet;
 import io.rondo.protocol.ring.Ranges;
 import io.rondo.protocol.ring.Topology;
@@ -83,6 +84,22 @@ class ForwardingScenarioTest {
                 .forEach(scenario::awaitSuccess);
 
         assertThat(listCoordinators()).containsExactly(7);
+    }
+
+    /** Each node has one command, so only the votes show the contention. */
+    @Test
+    void commandBehindALongChainYieldsToThePreferredCoordinator() {
+        ContentionScenarioTest.delayPackets(scenario, ofType(Vote.class), 200 * MILLISECOND);
+        List<Operation> writes = new ArrayList<>();
+        for (int nodeId = 1; nodeId <= 7; nodeId++) {
+            writes.add(scenario.append(nodeId, TOKEN_A, TOKEN_B));
+            scenario.runFor(MILLISECOND);
+        }
+        writes.forEach(scenario::awaitSuccess);
+
+        assertThat(scenario.getEventCount(Event.COMMAND_YIELDED)).isEqualTo(5);
+        assertThat(scenario.getEventCount(Event.COMMAND_BATCHED)).isEqualTo(5);
+        scenario.finish();
     }
 
     @Test
