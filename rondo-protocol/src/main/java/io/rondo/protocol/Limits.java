@@ -36,6 +36,9 @@ public record Limits(
         long minStallMicros,
         long minPauseMicros) {
 
+    /** The fixed cost of a transaction or of a system call is small beside that of so many commands. */
+    public static final int MIN_AMORTIZED_COMMANDS = 32;
+
     /** The deadline in this engine of a request that arrives at {@code arrivalMicros} with {@code deadlineMicros}. */
     public long clampDeadline(long deadlineMicros, long arrivalMicros) {
         return Math.min(deadlineMicros, arrivalMicros + maxWaitMicros);

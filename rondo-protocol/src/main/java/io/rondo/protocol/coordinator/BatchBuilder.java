@@ -14,13 +14,15 @@ final class BatchBuilder {
     private static final int MAX_TOKENS = 1024;
 
     // The approximate processor time of a batch. See journal/hot-tokens.md.
-    private static final long MICROS_PER_COMMAND = 3;
+    static final double MAX_MICROS_PER_COMMAND = 3;
+    private static final double MIN_MICROS_PER_COMMAND = 1;
     private static final long MICROS_PER_SNAPSHOT = 28;
     private static final long MICROS_PER_TOKEN = 12;
 
     private final List<Request> requests;
     private final int maxCommandCount;
     private final long budgetMicros;
+    private final double microsPerCommand;
     private int byteCount;
     /** The distinct tokens of the multi-token commands. */
     private LongSet tokens = LongSets.emptySet();
@@ -28,21 +30,31 @@ final class BatchBuilder {
     private int readOnlyCount;
     private OptionalLong anchorToken = OptionalLong.empty();
 
-    BatchBuilder(int maxCommandCount, long budgetMicros) {
+    BatchBuilder(int maxCommandCount, long budgetMicros, double microsPerCommand) {
+        this.microsPerCommand = microsPerCommand;
         this.requests = new ArrayList<>(maxCommandCount);
         this.maxCommandCount = maxCommandCount;
         this.budgetMicros = budgetMicros;
+    }
+
+    /** Failed conditions, and writes that replace each other, leave no row to encode, journal and apply. */
+    static double estimateMicrosPerCommand(int commandCount, int writeCount) {
+        return MIN_MICROS_PER_COMMAND
+                + (MAX_MICROS_PER_COMMAND - MIN_MICROS_PER_COMMAND) * Math.min(1, (double) writeCount / commandCount);
     }
 
     boolean hasRoomFor(Request request) {
         return requests.size() < maxCommandCount
                 && byteCount < MAX_BYTES
                 && tokens.size() < MAX_TOKENS
-                && requests.size() * MICROS_PER_COMMAND
-                                + readOnlyCount * MICROS_PER_SNAPSHOT
-                                + tokens.size() * MICROS_PER_TOKEN
-                        < budgetMicros
+                && estimateMicros() < budgetMicros
                 && (requests.size() == readOnlyCount || request.command.isReadOnly() || !request.hasLimitedRead());
+    }
+
+    long estimateMicros() {
+        return (long) (requests.size() * microsPerCommand)
+                + readOnlyCount * MICROS_PER_SNAPSHOT
+                + tokens.size() * MICROS_PER_TOKEN;
     }
 
     boolean hasReplicaSetsOf(Request request) {
@@ -62,6 +74,13 @@ final class BatchBuilder {
             tokens = tokens.isEmpty() ? new LongOpenHashSet() : tokens;
             tokens.addAll(LongArrayList.wrap(request.command.getTokens()));
         }
+    }
+
+    /** The tokens of a batch of multi-token commands. */
+    LongSet getTokens() {
+        return maxCommandCount > 1
+                ? tokens
+                : new LongOpenHashSet(requests.getFirst().command.getTokens());
     }
 
     List<Request> getRequests() {

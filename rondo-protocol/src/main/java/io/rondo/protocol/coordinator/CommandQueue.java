@@ -1,13 +1,16 @@
 package io.rondo.protocol.coordinator;
 
+import io.rondo.protocol.Limits;
 import io.rondo.protocol.admission.Bottleneck;
 import io.rondo.protocol.admission.Capacity;
 import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.host.Event;
+import io.rondo.protocol.message.Apply;
 import io.rondo.protocol.message.Outcome;
 import io.rondo.protocol.ring.Shards;
 import io.rondo.protocol.row.Write;
 import io.rondo.protocol.runtime.Scheduler;
+import io.rondo.protocol.txn.Effect;
 import io.rondo.protocol.txn.TokenOutcome;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -17,7 +20,6 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.PriorityQueue;
 import java.util.Queue;
-import java.util.stream.LongStream;
 
 /**
  * Keeps one or two transactions in flight. Commands that arrive meanwhile form the next batch, so more clients mean larger
@@ -33,8 +35,13 @@ final class CommandQueue implements ProposalListener {
     /** Fewer multi-token commands than this gain more from one large batch than from two that overlap. */
     private static final int MIN_PIPELINED_COMMANDS = 128;
 
-    /** The fixed cost of a transaction is small beside that of so many commands. */
-    private static final int MIN_AMORTIZED_COMMANDS = 32;
+    private static final int MAX_IN_FLIGHT = 2;
+
+    /** The same for batches that share only the home token. Each waits for the slowest replica sets, but not for those of the others. */
+    private static final int MAX_PIPELINE_DEPTH = 8;
+
+    /** A batch beyond {@link #MAX_IN_FLIGHT} follows the last one after this multiple of its processor time, so only on an idle loop. */
+    private static final int PIPELINE_SPACING_FACTOR = 2;
 
     enum Kind {
         /** The single-token commands of {@link #token}. */
@@ -45,7 +52,8 @@ final class CommandQueue implements ProposalListener {
         CONTENDED_GROUP
     }
 
-    private record Proposed(List<Request> batch, long startMicros) {}
+    /** @param tokens those of a contended group's batch */
+    private record Proposed(List<Request> batch, LongSet tokens, long startMicros) {}
 
     private final Batcher batcher;
     private final long token;
@@ -56,10 +64,21 @@ final class CommandQueue implements ProposalListener {
     private final List<Proposed> inFlight = new ArrayList<>(1);
     private Scheduler.Timer timer = Scheduler.Timer.NONE;
     private long lastWaitMicros;
+    private double microsPerCommand = BatchBuilder.MAX_MICROS_PER_COMMAND;
+    /** Positive if one of the last {@link #MAX_IN_FLIGHT} transactions followed one of another coordinator. */
+    private int sharedChainCountdown;
+
     private boolean hasExecutedLast;
     /** Whether a command has been left out of a batch for its replica sets. A transaction for each set is then too slow. */
     private boolean isMixing;
 
+    /** Whether the last batch had no contended token but the home token, as in a drop. */
+    private boolean sharesOnlyHomeToken;
+
+    /** Whether most waiting commands have proved to share other tokens with the transactions in flight. */
+    private boolean isPipelineBlocked;
+
+    private long nextPipelinedMicros;
     private boolean isFlushScheduled;
 
     CommandQueue(Batcher batcher, long token, Kind kind) {
@@ -81,7 +100,14 @@ final class CommandQueue implements ProposalListener {
     public void onExecuted(List<Request> batch, Outcome outcome, long waitMicros) {
         batcher.capacity.recordGrowth(getMeanGrowthBytes(batch, outcome));
         lastWaitMicros = waitMicros;
-        if (kind == Kind.SINGLE_COMMAND) {
+        if (kind == Kind.SINGLE_TOKEN && outcome instanceof Apply apply) {
+            Effect effect = apply.part().effect();
+            microsPerCommand = BatchBuilder.estimateMicrosPerCommand(
+                    batch.size(), effect.writes().size());
+            boolean followsOtherCoordinator = !effect.predecessor().isBound()
+                    && effect.predecessor().origin() != outcome.id().origin();
+            sharedChainCountdown = followsOtherCoordinator ? MAX_IN_FLIGHT : Math.max(0, sharedChainCountdown - 1);
+        } else if (kind == Kind.SINGLE_COMMAND) {
             long durationMicros =
                     batcher.scheduler.getNowMicros() - inFlight.getLast().startMicros();
             batcher.conflicts.onExecutedAlone(outcome.tokens(), durationMicros - waitMicros, waitMicros);
@@ -128,6 +154,7 @@ final class CommandQueue implements ProposalListener {
 
     private void finishTransaction(List<Request> batch, boolean isExecuted) {
         hasExecutedLast = isExecuted;
+        isPipelineBlocked = false;
         inFlight.removeIf(proposed -> proposed.batch() == batch);
         scheduleFlush();
     }
@@ -166,12 +193,11 @@ final class CommandQueue implements ProposalListener {
         }
         while (!waiting.isEmpty()
                 && (hasCapacity() || (kind == Kind.CONTENDED_GROUP && nowMicros >= getLeaseEndMicros()))) {
-            List<Request> batch = takeBatch(hasCapacity() ? LongSets.emptySet() : collectTokensInFlight());
-            if (batch.isEmpty()) {
+            BatchBuilder batch = takeBatch(collectExcludedTokens());
+            if (batch.getRequests().isEmpty()) {
                 break;
             }
-            inFlight.add(new Proposed(batch, nowMicros));
-            batcher.coordinator.propose(batch, this);
+            proposeBatch(batch, nowMicros);
         }
         isFlushScheduled = false;
         if (waiting.isEmpty()) {
@@ -181,13 +207,52 @@ final class CommandQueue implements ProposalListener {
                 batcher.removeQueue(token, this);
             }
         } else if (!timer.isScheduled()) {
-            timer = batcher.scheduler.schedule(batcher.settings.limits().longWaitMicros(), this::scheduleFlush);
+            long delayMicros = isPipelined() && nowMicros < nextPipelinedMicros
+                    ? nextPipelinedMicros - nowMicros
+                    : batcher.settings.limits().longWaitMicros();
+            timer = batcher.scheduler.schedule(delayMicros, this::scheduleFlush);
         }
+    }
+
+    private void proposeBatch(BatchBuilder batch, long nowMicros) {
+        LongSet tokens = LongSets.emptySet();
+        if (kind == Kind.CONTENDED_GROUP) {
+            tokens = batch.getTokens();
+            long[] contendedTokens = batcher.contendedTokens.selectContended(tokens.toLongArray());
+            sharesOnlyHomeToken = contendedTokens.length == 1 && contendedTokens[0] == token;
+            nextPipelinedMicros = nowMicros + PIPELINE_SPACING_FACTOR * batch.estimateMicros();
+            timer.cancel();
+        }
+        inFlight.add(new Proposed(batch.getRequests(), tokens, nowMicros));
+        batcher.coordinator.propose(batch.getRequests(), this);
     }
 
     /** A second transaction overlaps its commit with the first. Behind a chain that takes longer, it would only extend that. */
     private boolean hasCapacity() {
-        return inFlight.isEmpty() || (inFlight.size() == 1 && !isWaitLong() && isWorthSecondTransaction());
+        if (inFlight.isEmpty()) {
+            return true;
+        }
+        boolean hasRoom = isPipelined()
+                ? inFlight.size()
+                        < (batcher.scheduler.getNowMicros() < nextPipelinedMicros ? MAX_IN_FLIGHT : MAX_PIPELINE_DEPTH)
+                : inFlight.size() < MAX_IN_FLIGHT && !isWaitLong();
+        return hasRoom && isWorthSecondTransaction();
+    }
+
+    private boolean isPipelined() {
+        return sharesOnlyHomeToken && !isPipelineBlocked;
+    }
+
+    /** The tokens whose commands stay out of the next batch. In a pipeline, its rows would wait for an earlier outcome at other replicas. */
+    private LongSet collectExcludedTokens() {
+        if (!hasCapacity()) {
+            return collectTokensInFlight();
+        } else if (inFlight.isEmpty() || !isPipelined()) {
+            return LongSets.emptySet();
+        }
+        LongSet tokens = collectTokensInFlight();
+        tokens.remove(token);
+        return tokens;
     }
 
     /** Transactions that conflict cost about twice as much, so a saturated cluster is faster with fewer and larger ones. */
@@ -195,7 +260,11 @@ final class CommandQueue implements ProposalListener {
         if (kind != Kind.SINGLE_TOKEN) {
             return waiting.size() >= MIN_PIPELINED_COMMANDS;
         }
-        return waiting.size() >= MIN_AMORTIZED_COMMANDS
+        if (sharedChainCountdown > 0 && inFlight.getFirst().batch().size() >= Limits.MIN_AMORTIZED_COMMANDS) {
+            // The links of the other coordinators cover the next commit, and a further link would delay every read.
+            return waiting.size() * microsPerCommand >= getBatchBudgetMicros();
+        }
+        return waiting.size() >= Limits.MIN_AMORTIZED_COMMANDS
                 || !batcher.roundTrips.isQueueing(batcher.ring.getShards(batcher.ring.getRange(token)));
     }
 
@@ -209,9 +278,10 @@ final class CommandQueue implements ProposalListener {
     }
 
     private LongSet collectTokensInFlight() {
-        return LongOpenHashSet.toSet(inFlight.stream()
-                .flatMap(proposed -> proposed.batch().stream())
-                .flatMapToLong(request -> LongStream.of(request.command.getTokens())));
+        LongSet tokens = new LongOpenHashSet(
+                inFlight.stream().mapToInt(proposed -> proposed.tokens().size()).sum());
+        inFlight.forEach(proposed -> tokens.addAll(proposed.tokens()));
+        return tokens;
     }
 
     private long getBatchBudgetMicros() {
@@ -226,9 +296,11 @@ final class CommandQueue implements ProposalListener {
     }
 
     /** Takes requests in arrival order. Those with a bottleneck leave the queue, so that they cannot delay the others. */
-    private List<Request> takeBatch(LongSet excludedTokens) {
-        BatchBuilder batch =
-                new BatchBuilder(Math.min(waiting.size(), batcher.settings.maxBatchCommands()), getBatchBudgetMicros());
+    private BatchBuilder takeBatch(LongSet excludedTokens) {
+        BatchBuilder batch = new BatchBuilder(
+                Math.min(waiting.size(), batcher.settings.maxBatchCommands()),
+                getBatchBudgetMicros(),
+                microsPerCommand);
 
         boolean mayMix = kind != Kind.CONTENDED_GROUP || isMixing || hasBacklog();
         List<Request> excluded = new ArrayList<>(0);
@@ -252,8 +324,9 @@ final class CommandQueue implements ProposalListener {
                 batch.add(request, anchorToken);
             }
         }
+        isPipelineBlocked |= excluded.size() > batch.getRequests().size();
         waiting.addAll(excluded);
-        return batch.getRequests();
+        return batch;
     }
 
     /** A batch stalls as a whole, so commands that need different replica sets share one only if the queue would otherwise grow. */

@@ -126,6 +126,7 @@ public final class Coordinator {
                 this, new Definition(id, tokens, isMember, encoded, hasMixedReplicaSets, anchorIndex), batch, listener);
         proposals.put(id, proposal);
         proposal.start(program);
+        outbox.flushBatch(batch.size());
     }
 
     void remove(TxnId id) {

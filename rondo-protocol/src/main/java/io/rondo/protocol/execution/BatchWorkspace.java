@@ -2,6 +2,7 @@ package io.rondo.protocol.execution;
 
 import static java.util.Objects.requireNonNull;
 
+import io.rondo.protocol.Limits;
 import io.rondo.protocol.api.Command;
 import io.rondo.protocol.api.Workspace;
 import io.rondo.protocol.ring.ClockGaps;
@@ -14,8 +15,11 @@ import io.rondo.protocol.row.Span;
 import io.rondo.protocol.row.Write;
 import io.rondo.protocol.txn.TokenRows;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +33,24 @@ final class BatchWorkspace implements Workspace {
             int changeCount,
             long writtenBytes,
             long stepCount) {}
+
+    /** Comparable, so that colliding keys degrade a hash table only to a tree. */
+    private record HashedKey(byte[] bytes) implements Comparable<HashedKey> {
+        @Override
+        public boolean equals(@Nullable Object other) {
+            return other instanceof HashedKey key && Arrays.equals(bytes, key.bytes);
+        }
+
+        @Override
+        public int hashCode() {
+            return Arrays.hashCode(bytes);
+        }
+
+        @Override
+        public int compareTo(HashedKey other) {
+            return Keys.ORDER.compare(bytes, other.bytes);
+        }
+    }
 
     /** The input without the deleted intervals. It lacks those of {@link #keyWrites} that no scan has needed. */
     private final NavigableMap<byte[], byte[]> rows = new TreeMap<>(Keys.ORDER);
@@ -52,6 +74,9 @@ final class BatchWorkspace implements Workspace {
     /** The rows of {@link #loadedKeys} before the transaction, except for some that it has replaced. */
     private NavigableMap<byte[], byte[]> storedRows = Collections.emptyNavigableMap();
 
+    /** All current rows of a batch over many tokens, until a command deletes an interval or reads on demand. It spares two searches of trees. */
+    private @Nullable Map<HashedKey, byte @Nullable []> valuesByKey;
+
     private List<Span> missingSpans = List.of();
     private @Nullable Checkpoint checkpoint;
 
@@ -66,6 +91,14 @@ final class BatchWorkspace implements Workspace {
         inputs = newInputs;
         inputCommands = commands;
         discardRowsReadOnDemand();
+        valuesByKey = null;
+        if (newInputs.size() >= Limits.MIN_AMORTIZED_COMMANDS && keyWrites.isEmpty()) {
+            Map<HashedKey, byte @Nullable []> values = HashMap.newHashMap(commands.stream()
+                    .mapToInt(command -> command.getReads().size())
+                    .sum());
+            rows.forEach((key, value) -> values.put(new HashedKey(key), value));
+            valuesByKey = values;
+        }
     }
 
     void discardRowsReadOnDemand() {
@@ -137,6 +170,7 @@ final class BatchWorkspace implements Workspace {
     private LoadedKeys startReadingOnDemand() {
         LoadedKeys loaded = new LoadedKeys();
         loadedKeys = loaded;
+        valuesByKey = null;
         storedRows = new TreeMap<>(Keys.ORDER);
         putInputs(storedRows);
         inputCommands.forEach(command -> command.getReads().forEach(span -> loaded.addRead(span, storedRows)));
@@ -155,6 +189,9 @@ final class BatchWorkspace implements Workspace {
 
     @Override
     public byte @Nullable [] get(byte[] key) {
+        if (valuesByKey != null) {
+            return valuesByKey.get(new HashedKey(key));
+        }
         Write write = keyWrites.get(key);
         return write == null ? rows.get(key) : write instanceof Write.Put put ? put.value() : null;
     }
@@ -173,6 +210,7 @@ final class BatchWorkspace implements Workspace {
     @Override
     public void write(Write write) {
         if (write instanceof Write.DeleteInterval interval) {
+            valuesByKey = null;
             interval.applyTo(rows);
             keyWrites.subMap(interval.key(), interval.end()).clear();
             intervalDeletes.add(interval);
@@ -182,6 +220,9 @@ final class BatchWorkspace implements Workspace {
         } else {
             if (loadedKeys != null) {
                 write.applyTo(rows);
+            }
+            if (valuesByKey != null) {
+                valuesByKey.put(new HashedKey(write.key()), write instanceof Write.Put put ? put.value() : null);
             }
             Write replaced = keyWrites.put(write.key(), write);
             writtenBytes += write.getValueBytes() - (replaced == null ? 0 : replaced.getValueBytes());

@@ -582,6 +582,7 @@ final class Execution {
             gatherRowsOnDemand(onDemandRead);
         } else if (evaluation.isComplete()) {
             finish(decision, evaluation.createOutcome(rows, executor.deltaBuffer));
+            executor.outbox.flushBatch(program.getCommands().size());
         } else {
             releaseLease();
             gatherRowsOfCommand(commandIndex + 1);

@@ -13,6 +13,9 @@ public interface Network {
     /** Sends {@code message}, which is immutable. Never calls back into the engine. */
     void send(int nodeId, int loopIndex, Message message);
 
+    /** Transmits the messages that would otherwise wait for the end of the loop iteration. Never calls back into the engine. */
+    default void flush() {}
+
     /** The message version negotiated with {@code nodeId}, or {@link #UNKNOWN_VERSION} before the first connection. */
     int getMessageVersion(int nodeId);
 }

@@ -1,5 +1,6 @@
 package io.rondo.protocol.runtime;
 
+import io.rondo.protocol.Limits;
 import io.rondo.protocol.Settings;
 import io.rondo.protocol.host.Host;
 import io.rondo.protocol.host.Journal;
@@ -146,6 +147,16 @@ public final class Outbox {
         Address coordinator = Address.ofCoordinator(message.id());
         if (!coordinator.equals(self.getAddress())) {
             send(coordinator, message);
+        }
+    }
+
+    /**
+     * Transmits the messages about a batch of {@code commandCount} at once, if it is large. The rest of the iteration answers as many
+     * clients, and the token's next transaction would wait for that at the other replicas. See journal/hot-rows.md.
+     */
+    public void flushBatch(int commandCount) {
+        if (commandCount >= Limits.MIN_AMORTIZED_COMMANDS) {
+            network.flush();
         }
     }
 

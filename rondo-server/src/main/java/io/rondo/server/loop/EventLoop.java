@@ -143,6 +143,12 @@ public final class EventLoop implements Loop {
         return io.inEventLoop();
     }
 
+    /** Wakes the loops that have tasks from this one, and runs the tasks of {@link #runAtFlush}. Call on this loop. */
+    public void flushPeers() {
+        wakeOtherLoops();
+        runUntilEmpty(peerFlushTasks);
+    }
+
     /** Makes the loop run an iteration. Thread-safe. */
     public void wake() {
         execute(() -> {});
@@ -191,8 +197,7 @@ public final class EventLoop implements Loop {
             if (hasQueuedTasks()) {
                 deadlineMicros = runTasksAndPoll();
             }
-            wakeOtherLoops();
-            runUntilEmpty(peerFlushTasks);
+            flushPeers();
             disk.submitRequests();
             runUntilEmpty(clientFlushTasks);
             wakeOtherLoops();

@@ -101,6 +101,11 @@ public final class EngineTransport implements Network {
         }
     }
 
+    @Override
+    public void flush() {
+        loop.flushPeers();
+    }
+
     private void writeMessage(int senderLoopIndex, int nodeId, int destinationLoopIndex, Message message) {
         Peer peer = findPeer(nodeId);
         if (peer == null) {

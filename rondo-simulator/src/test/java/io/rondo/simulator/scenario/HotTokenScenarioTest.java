@@ -22,6 +22,7 @@ import io.rondo.protocol.message.Rows;
 import io.rondo.protocol.message.Vote;
 import io.rondo.protocol.ring.NodeSet;
 import io.rondo.simulator.workload.Operation;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -103,6 +104,24 @@ class HotTokenScenarioTest {
         assertThat(scenario.getEventCount(Event.COMMAND_BATCHED)).isEqualTo(20);
         assertThat(scenario.getEventCount(Event.ROWS_REQUESTED)).isZero();
         scenario.finish();
+    }
+
+    /** With two batches in flight, the last purchases would wait for longer than their deadline. Some buyers buy twice. */
+    @Test
+    void dropOverlapsTheBatchesThatWaitForSlowBuyers() {
+        scenario.getNetwork()
+                .addRule((packet, delivery) ->
+                        scenario.getNetwork().delay(sentBy(4, 5, 6).test(packet) ? 400 * MILLISECOND : 0, delivery));
+        for (int index = 0; index < 20; index++) {
+            scenario.awaitAnswer(scenario.append(1, TOKEN_A, TOKEN_B - 1));
+        }
+        List<Operation> purchases = new ArrayList<>();
+        for (int index = 0; index < 6_000; index++) {
+            purchases.add(scenario.append(1, TOKEN_A, TOKEN_B + (index % 100 == 99 ? index - 300 : index)));
+            scenario.runFor(MILLISECOND / 5);
+        }
+
+        purchases.forEach(scenario::awaitSuccess);
     }
 
     @Test

@@ -1,6 +1,7 @@
 package io.rondo.simulator.scenario;
 
 import static io.rondo.simulator.scenario.Packets.ofType;
+import static io.rondo.simulator.scenario.Packets.sentBy;
 import static io.rondo.simulator.scenario.Packets.sentTo;
 import static io.rondo.simulator.scenario.Scenario.MILLISECOND;
 import static io.rondo.simulator.scenario.Scenario.TOKEN_A;
@@ -10,7 +11,10 @@ import io.rondo.protocol.message.PreAccept;
 import io.rondo.simulator.workload.Operation;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A delay that starts after the round trips have been measured looks like queueing. */
 class QueueingScenarioTest {
@@ -40,6 +44,22 @@ class QueueingScenarioTest {
         startQueueing();
 
         assertThat(countOverlappingTransactions(32)).isEqualTo(2);
+    }
+
+    /** Each coordinator gets 100 writes in a round trip. */
+    @ParameterizedTest
+    @CsvSource({"1, 32, 100", "3, 150, 500"})
+    void batchesOverlapOnlyWithoutOtherCoordinators(int coordinatorCount, int minBatchSize, int maxBatchSize) {
+        Interception proposals =
+                scenario.observe(ofType(PreAccept.class).and(sentTo(2)).and(sentBy(1)));
+        List<Operation> writes = new ArrayList<>();
+        for (int index = 0; index < 2_000; index++) {
+            IntStream.rangeClosed(1, coordinatorCount).forEach(nodeId -> writes.add(scenario.append(nodeId, TOKEN_A)));
+            scenario.runFor(10);
+        }
+        writes.forEach(scenario::awaitSuccess);
+
+        assertThat(2_000 / proposals.getPayloads().size()).isBetween(minBatchSize, maxBatchSize);
     }
 
     private void startQueueing() {
