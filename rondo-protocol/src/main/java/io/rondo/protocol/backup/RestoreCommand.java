@@ -11,11 +11,26 @@ import java.util.Arrays;
 import java.util.List;
 
 /** Writes rows of a backup without reading. The end of the restore raises the schema fence, which stops a late one. */
-public record RestoreCommand(List<Write> writes, long schemaVersion) implements Command {
+public final class RestoreCommand implements Command {
     /** A restore starts with the first write of the schema register. */
     public static final long SCHEMA_VERSION = 1;
 
     private static final byte TAG = (byte) 0xF1;
+
+    private final List<Write> writes;
+    private final long schemaVersion;
+
+    /** The event loop asks for them many times. */
+    private final long[] tokens;
+
+    public RestoreCommand(List<Write> writes, long schemaVersion) {
+        this.writes = writes;
+        this.schemaVersion = schemaVersion;
+        this.tokens = writes.stream()
+                .mapToLong(write -> Keys.getToken(write.key()))
+                .distinct()
+                .toArray();
+    }
 
     public RestoreCommand(List<Write> writes) {
         this(writes, SCHEMA_VERSION);
@@ -32,10 +47,7 @@ public record RestoreCommand(List<Write> writes, long schemaVersion) implements 
 
     @Override
     public long[] getTokens() {
-        return writes.stream()
-                .mapToLong(write -> Keys.getToken(write.key()))
-                .distinct()
-                .toArray();
+        return tokens;
     }
 
     @Override
