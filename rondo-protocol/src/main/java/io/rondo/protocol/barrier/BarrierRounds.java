@@ -318,6 +318,10 @@ public final class BarrierRounds {
         Barrier barrier = new Barrier(
                 new BarrierScope(range.getIndex(), ring.getPlacementEpoch(range.getIndex()), digest), micros);
         schedule.round = new Round(barrier, shards, range.getFenceMicros());
-        outbox.sendToVoters(shards, failureDetector.getLiveMask(shards), barrier);
+        // A round is not retransmitted, and most suspicions end within milliseconds. An archive would wait for the
+        // next one.
+        int liveMask = failureDetector.getLiveMask(shards);
+        boolean needsSuspected = !shards.hasMajority(liveMask) && ring.getArchiveEpoch() != ArchiveConfig.NO_EPOCH;
+        outbox.sendToVoters(shards, needsSuspected ? shards.getFullMask() : liveMask, barrier);
     }
 }

@@ -10,6 +10,7 @@ import static io.rondo.simulator.scenario.Scenario.TOKEN_B;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rondo.protocol.host.Event;
+import io.rondo.protocol.message.Barrier;
 import io.rondo.protocol.message.BarrierReply;
 import io.rondo.protocol.message.BarrierResult;
 import io.rondo.protocol.ring.NodeSet;
@@ -52,6 +53,24 @@ class ArchiveScenarioTest {
         scenario.runFor(5 * SECOND);
         assertThat(archive.findGap()).isNull();
         loss.remove();
+        archive.checkAndStop();
+        scenario.finish();
+    }
+
+    /** X195: a stall of milliseconds causes such a suspicion, and the log then waited for the next barrier. */
+    @Test
+    void barrierGoesToSuspectedVotersIfTheOthersAreNoMajority() {
+        Scenario scenario = Scenario.withThreeReplicas(3);
+        SimulatedArchive archive = scenario.startArchive();
+        archive.stopOutages();
+        scenario.awaitSuccess(scenario.append(1, TOKEN_A));
+        Interception silence = scenario.block(Packets.sentBy(2, 3));
+        scenario.runFor(3 * SECOND);
+        Interception barriers = scenario.observe(
+                Packets.ofType(Barrier.class).and(Packets.sentBy(1)).and(Packets.sentTo(2, 3)));
+        scenario.runFor(3 * SECOND);
+        assertThat(barriers.hasPackets()).isTrue();
+        silence.remove();
         archive.checkAndStop();
         scenario.finish();
     }
