@@ -31,6 +31,10 @@ public final class ObjectWriter implements Closeable {
 
     /** Ranges must ascend. Two {@code contents} may be read back as one, if their intervals are adjacent. */
     public void addExtent(LogInterval interval, byte[] contents) throws IOException {
+        // A reader keeps no large block between ranges.
+        if (contents.length >= TARGET_BLOCK_BYTES) {
+            flushBlock();
+        }
         ObjectIndex.Extent extent =
                 new ObjectIndex.Extent(interval, blockLengths.size(), block.getLength(), contents.length);
         ObjectIndex.Extent last = extents.isEmpty() ? null : extents.getLast();

@@ -20,6 +20,9 @@ final class DirectFile implements JournalFile {
     private @Nullable ByteBuffer unsyncedFrame;
     private long unsyncedOffset;
 
+    /** The start of the last read-around, which nearby reads need not request again. */
+    private volatile long advisedOffset = -1;
+
     DirectFile(Path path, JournalFile bufferedFile, DirectWriter writer) {
         this.bufferedFile = bufferedFile;
         this.writer = writer;
@@ -34,9 +37,10 @@ final class DirectFile implements JournalFile {
     @Override
     public void read(long offset, ByteBuffer destination) throws IOException {
         if (!writer.readImage(this, offset, destination)) {
-            if (destination.remaining() < READ_AROUND_BYTES) {
-                SystemCall.FADVISE.call(
-                        descriptor, offset & -READ_AROUND_BYTES, READ_AROUND_BYTES, POSIX_FADV_WILLNEED, 0);
+            long alignedOffset = offset & -READ_AROUND_BYTES;
+            if (destination.remaining() < READ_AROUND_BYTES && alignedOffset != advisedOffset) {
+                advisedOffset = alignedOffset;
+                SystemCall.FADVISE.call(descriptor, alignedOffset, READ_AROUND_BYTES, POSIX_FADV_WILLNEED, 0);
             }
             bufferedFile.read(offset, destination);
         }
