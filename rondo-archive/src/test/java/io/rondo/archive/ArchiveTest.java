@@ -17,6 +17,7 @@ import io.rondo.archive.format.Archive;
 import io.rondo.archive.format.BaseKey;
 import io.rondo.archive.format.ClockSample;
 import io.rondo.archive.format.ExtentCodec;
+import io.rondo.archive.format.ObjectIndex;
 import io.rondo.archive.format.ObjectWriter;
 import io.rondo.archive.format.SegmentKey;
 import io.rondo.archive.format.SegmentMerger;
@@ -27,6 +28,7 @@ import io.rondo.protocol.ring.Ranges;
 import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Row;
 import io.rondo.protocol.row.Write;
+import io.rondo.protocol.txn.Bound;
 import io.rondo.protocol.txn.LogInterval;
 import io.rondo.protocol.txn.Timestamp;
 import java.io.IOException;
@@ -158,6 +160,52 @@ class ArchiveTest {
         assertThat(findLogGap(10)).isEmpty();
         writeSegment(2, 25, 45);
         assertThat(findLogGap(10)).contains(new LogView.Gap(0, null));
+    }
+
+    /** U220: the first interval in order lacks a token that the second has. */
+    @Test
+    void intervalThatLacksOneTokenHidesNoCompleteOne() throws Exception {
+        writeBases(11, 12);
+        writeInterval(1, Bound.of(10 * SECOND, Map.of(1L, 14 * SECOND)), Bound.of(13 * SECOND));
+        writeInterval(2, Bound.of(10 * SECOND), Bound.of(60 * SECOND));
+        assertThat(findLogGap(12)).isEmpty();
+        assertThat(createLogView(12).findEndMicros(ALL_RANGES)).isEqualTo(60 * SECOND);
+        assertThat(loadCatalog().getWindows()).containsExactly(createWindow(12, 60));
+    }
+
+    @Test
+    void holeInTheLogIsAGapOnlyOnceAnUploadIsOverdue() throws Exception {
+        writeSegment(1, 10, 15);
+        writeSegment(2, 17, 25);
+        assertThat(findLogGap(10)).isEmpty();
+        assertThat(createLogView(10).findEndMicros(ALL_RANGES)).isEqualTo(15 * SECOND);
+        writeSegment(2, 25, 45);
+        assertThat(findLogGap(10)).contains(new LogView.Gap(0, 17 * SECOND));
+    }
+
+    /** The range was an hour ahead of the clock. */
+    @Test
+    void logOfRebasedRangeEndsAtItsLastInterval() throws Exception {
+        long offsetMicros = Timestamp.REBASE_OFFSET_MICROS;
+        writeInterval(1, Bound.of(10 * SECOND), Bound.of(3600 * SECOND));
+        writeInterval(1, Bound.of(3600 * SECOND), Bound.of(offsetMicros + 12 * SECOND));
+        writeInterval(1, Bound.of(offsetMicros + 12 * SECOND), Bound.of(offsetMicros + 15 * SECOND));
+        assertThat(createLogView(13).findEndMicros(ALL_RANGES)).isEqualTo(15 * SECOND);
+    }
+
+    /** A reader keeps no large block in memory, so it would decode a shared one again for each range. */
+    @Test
+    void largeExtentSharesNoBlock() throws Exception {
+        Path file = directory.resolve("object");
+        try (ObjectWriter writer = new ObjectWriter(archive, file)) {
+            writer.addExtent(new LogInterval(0, 0, 0, 1), new byte[1]);
+            writer.addExtent(new LogInterval(1, 0, 0, 1), new byte[1 << 20]);
+            writer.finishObject("key", List.of());
+        }
+        assertThat(ObjectIndex.verifyObject(archive, "key", Files.readAllBytes(file), () -> {})
+                        .extents())
+                .map(ObjectIndex.Extent::blockIndex)
+                .containsExactly(0, 1);
     }
 
     @Test
@@ -351,6 +399,15 @@ class ArchiveTest {
     }
 
     private String writeSegment(int nodeId, int fromSecond, int toSecond) throws IOException {
+        return writeSegment(nodeId, fromSecond, toSecond, Bound.of(fromSecond * SECOND), Bound.of(toSecond * SECOND));
+    }
+
+    /** Writes a segment without entries. */
+    private void writeInterval(int nodeId, Bound from, Bound to) throws IOException {
+        writeSegment(nodeId, 0, 0, from, to);
+    }
+
+    private String writeSegment(int nodeId, int fromSecond, int toSecond, Bound from, Bound to) throws IOException {
         long sequence = lastSequences.merge(nodeId, 0L, (last, _) -> last + 1);
         String key = new SegmentKey(SegmentKey.formatStream(nodeId, 1), sequence, sequence).toString();
         try (ObjectWriter writer = new ObjectWriter(archive, directory.resolve("object"))) {
@@ -361,9 +418,7 @@ class ArchiveTest {
                                 new Timestamp(second * SECOND, 1, second),
                                 List.of(new Write.Put(rowKey, new byte[] {(byte) second}))))
                         .toList();
-                writer.addExtent(
-                        new LogInterval(range, lossEpoch, fromSecond * SECOND, toSecond * SECOND),
-                        ExtentCodec.encodeEntries(entries));
+                writer.addExtent(new LogInterval(range, lossEpoch, from, to), ExtentCodec.encodeEntries(entries));
             }
             writer.finishObject(key, List.of(new ClockSample(fromSecond * SECOND, calendarOffsetMicros)));
         }
@@ -386,9 +441,13 @@ class ArchiveTest {
     }
 
     private Optional<LogView.Gap> findLogGap(int fromSecond) throws IOException {
+        return createLogView(fromSecond).findGap(ALL_RANGES);
+    }
+
+    private LogView createLogView(int fromSecond) throws IOException {
         LogFollower follower = new LogFollower(archive, new CatalogLoader(archive));
         follower.listAllSegments();
-        return follower.createView(fromSecond * SECOND).findGap(ALL_RANGES);
+        return follower.createView(fromSecond * SECOND);
     }
 
     /** Alters the first block, which no listing reads. */

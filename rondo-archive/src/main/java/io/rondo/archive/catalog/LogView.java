@@ -54,16 +54,18 @@ public final class LogView {
     private final List<Coverage> coverages;
     private final List<String> problems;
     private final long defectMicros;
+    private final long logEndMicros;
     private final CalendarMap calendar;
 
     LogView(Archive archive, List<Segment> segments, List<String> problems, long defectMicros, long fromMicros) {
         this.archive = archive;
         this.problems = problems;
         this.defectMicros = defectMicros;
+        logEndMicros = segments.stream().mapToLong(Segment::endMicros).max().orElse(0);
         piecesByRange = segments.stream()
                 .filter(segment -> segment.endMicros() >= fromMicros)
                 .flatMap(segment -> segment.intervals().stream()
-                        .filter(interval -> Timestamp.toClusterMicros(interval.toMicros()) >= fromMicros)
+                        .filter(interval -> Segment.findEndMicros(interval) >= fromMicros)
                         .map(interval -> new RangeLog.Piece(interval, segment)))
                 .collect(Collectors.groupingBy(piece -> piece.interval().range()));
         coverages = IntStream.range(0, archive.getRanges().getCount())
@@ -85,7 +87,7 @@ public final class LogView {
                 .orElseThrow();
     }
 
-    /** Empty if the log of {@code ranges} ends at {@link #findEndMicros} only because nothing later has been uploaded yet. */
+    /** Empty if the log of {@code ranges} ends at {@link #findEndMicros} only because an upload may still be on its way. */
     public Optional<Gap> findGap(int[] ranges) {
         List<Coverage> sorted = IntStream.of(ranges)
                 .mapToObj(this::getCoverage)
@@ -109,8 +111,10 @@ public final class LogView {
                 gap = new Gap(gap == null ? coverage.range() : gap.range(), reachedMicros);
             }
         }
-        return Optional.ofNullable(
-                gap == null && isBlocked ? new Gap(sorted.getFirst().range(), null) : gap);
+        boolean isOverdue = isBlocked || (gap != null && endMicros < logEndMicros - Catalog.GAP_AGE_MICROS);
+        return isOverdue
+                ? Optional.of(gap != null ? gap : new Gap(sorted.getFirst().range(), null))
+                : Optional.empty();
     }
 
     /** A message for each segment that is known to be missing or damaged. */
@@ -174,10 +178,13 @@ public final class LogView {
     }
 
     private Coverage computeCoverage(int range, long fromMicros) {
-        List<LogInterval> runs = LogInterval.joinAll(streamPieces(range).map(RangeLog.Piece::interval)).stream()
-                .map(LogInterval::selectCommonPart)
-                .filter(run -> Timestamp.toClusterMicros(run.toMicros()) >= fromMicros)
-                .toList();
+        List<LogInterval> runs =
+                LogInterval.findCommonRuns(streamPieces(range)
+                                .map(RangeLog.Piece::interval)
+                                .toList())
+                        .stream()
+                        .filter(run -> Timestamp.toClusterMicros(run.toMicros()) >= fromMicros)
+                        .toList();
         boolean hasStart =
                 !runs.isEmpty() && Timestamp.toClusterMicros(runs.getFirst().fromMicros()) <= fromMicros;
         long endMicros = hasStart ? Timestamp.toClusterMicros(runs.getFirst().toMicros()) : fromMicros;

@@ -23,9 +23,8 @@ final class RangeLog {
                 .sorted(Comparator.comparingLong(Base::getFirstPointMicros))
                 .toList();
         this.pieces = pieces;
-        this.runs = LogInterval.joinAll(pieces.stream().map(Piece::interval)).stream()
-                .map(LogInterval::selectCommonPart)
-                .toList();
+        this.runs =
+                LogInterval.findCommonRuns(pieces.stream().map(Piece::interval).toList());
     }
 
     /** Oldest first. */

@@ -21,10 +21,15 @@ record Segment(
         long endMicros) {
     static Segment fromIndex(SegmentKey key, ObjectStore.StoredObject object, ObjectIndex index) {
         List<LogInterval> intervals = index.listIntervals();
-        long endMicros = intervals.stream()
-                .mapToLong(interval -> Timestamp.toClusterMicros(interval.toMicros()))
-                .max()
-                .orElse(0);
+        long endMicros =
+                intervals.stream().mapToLong(Segment::findEndMicros).max().orElse(0);
         return new Segment(key, object, intervals, index.clockSamples(), endMicros);
+    }
+
+    /** The highest cluster time of {@code interval}. It is at the start if a rebase has set the range's time back. */
+    static long findEndMicros(LogInterval interval) {
+        return Math.max(
+                Timestamp.toClusterMicros(interval.from().getHighestMicros()),
+                Timestamp.toClusterMicros(interval.toMicros()));
     }
 }

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -43,16 +44,44 @@ public record LogInterval(int range, int lossEpoch, Bound from, Bound to) {
                 range, lossEpoch, from, Bound.readExceptions(buffer, from.micros() + buffer.readVarlong()));
     }
 
-    /** The longest chains of {@code intervals}, in {@link #ORDER}. */
+    /** Fewer intervals with the same outcomes as {@code intervals}, in {@link #ORDER}. Those with exceptions may still overlap. */
     public static List<LogInterval> joinAll(Stream<LogInterval> intervals) {
         ArrayDeque<LogInterval> remaining = intervals.sorted(ORDER).collect(Collectors.toCollection(ArrayDeque::new));
         List<LogInterval> joined = new ArrayList<>();
         while (!remaining.isEmpty()) {
             LogInterval first = remaining.remove();
-            List<Link<LogInterval>> chain = first.removeChain(remaining, Function.identity());
+            List<Link<LogInterval>> chain = removeChain(
+                    first,
+                    remaining,
+                    Function.identity(),
+                    (reached, start) -> reached.covers(start) && start.covers(first.from));
             joined.add(chain.isEmpty() ? first : first.withEnd(chain.getLast().part().to));
         }
         return joined;
+    }
+
+    /** The longest intervals without exceptions that {@link #selectChain} covers with {@code intervals}, in {@link #ORDER}. */
+    public static List<LogInterval> findCommonRuns(List<LogInterval> intervals) {
+        List<LogInterval> candidates = intervals.stream()
+                .flatMap(interval -> Stream.concat(
+                                Stream.of(interval.from.micros()), interval.from.exceptions().values().stream())
+                        .map(micros -> new LogInterval(interval.range, interval.lossEpoch, micros, Long.MAX_VALUE)))
+                .sorted(ORDER)
+                .distinct()
+                .toList();
+        List<LogInterval> runs = new ArrayList<>();
+        for (LogInterval candidate : candidates) {
+            if (runs.isEmpty()
+                    || !runs.getLast().hasSameLog(candidate)
+                    || runs.getLast().toMicros() < candidate.fromMicros()) {
+                List<Link<LogInterval>> chain = candidate.selectChain(intervals, Function.identity());
+                long endMicros = chain.isEmpty() ? 0 : chain.getLast().part().to.getLowestMicros();
+                if (endMicros > candidate.fromMicros()) {
+                    runs.add(candidate.withEnd(Bound.of(endMicros)));
+                }
+            }
+        }
+        return runs;
     }
 
     /** The adjacent parts of {@code sources} that cover this interval from its start, up to its end or the first gap. */
@@ -61,25 +90,38 @@ public record LogInterval(int range, int lossEpoch, Bound from, Bound to) {
                 .filter(source -> hasSameLog(intervalGetter.apply(source)))
                 .sorted(Comparator.comparing(intervalGetter, ORDER))
                 .collect(Collectors.toCollection(ArrayDeque::new));
-        return withEnd(from).removeChain(candidates, intervalGetter).stream()
+        return removeChain(
+                        withEnd(from),
+                        candidates,
+                        intervalGetter,
+                        (reached, start) -> reached.covers(Bound.min(start, to)))
+                .stream()
                 .map(link -> new Link<>(link.source(), link.part().selectBelow(to)))
                 .filter(link -> !link.part().isEmpty())
                 .toList();
     }
 
-    /** Removes the sorted {@code candidates} that continue or repeat this interval. */
-    private <T> List<Link<T>> removeChain(ArrayDeque<T> candidates, Function<T, LogInterval> intervalGetter) {
+    /**
+     * Removes the sorted {@code candidates} that continue or repeat {@code first}.
+     *
+     * @param joinCheck tests the end of the chain so far and the start of a candidate
+     */
+    private static <T> List<Link<T>> removeChain(
+            LogInterval first,
+            ArrayDeque<T> candidates,
+            Function<T, LogInterval> intervalGetter,
+            BiPredicate<Bound, Bound> joinCheck) {
         List<Link<T>> chain = new ArrayList<>();
         // Bounds are only partially ordered, so a later candidate can be the predecessor of these.
         List<T> deferred = new ArrayList<>();
-        Bound reached = to;
+        Bound reached = first.to;
         while (!candidates.isEmpty()) {
             LogInterval interval = intervalGetter.apply(candidates.element());
-            if (!hasSameLog(interval) || interval.fromMicros() > reached.getLowestMicros()) {
+            if (!first.hasSameLog(interval) || interval.fromMicros() > reached.getLowestMicros()) {
                 break;
             }
             T candidate = candidates.remove();
-            if (!reached.covers(interval.from)) {
+            if (!joinCheck.test(reached, interval.from)) {
                 deferred.add(candidate);
             } else if (!reached.covers(interval.to)) {
                 chain.add(new Link<>(candidate, interval.selectFrom(reached)));
@@ -118,11 +160,6 @@ public record LogInterval(int range, int lossEpoch, Bound from, Bound to) {
     /** Whether {@code other} is of the same range and loss epoch, so that equal timestamps mean equal transactions. */
     public boolean hasSameLog(LogInterval other) {
         return range == other.range && lossEpoch == other.lossEpoch;
-    }
-
-    /** The timestamps that this interval has for every token, which may be none. */
-    public LogInterval selectCommonPart() {
-        return new LogInterval(range, lossEpoch, from.getHighestMicros(), to.getLowestMicros());
     }
 
     /** The part at or above {@code bound}, which may be empty. */
