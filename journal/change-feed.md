@@ -41,9 +41,28 @@ The CPU time meets its goals of 5% each. **The p99 misses its goal of 1 ms**, by
 
 A [script](scripts/feed-under-truncations.py) replays the feed of a table with an index under concurrent `TRUNCATE` and `ALTER`, and compares it with the table. Two runs, one with clocks 300 ms off, had no difference, and 216 and 172 obsolete events.
 
+## The tail of the delay
+
+The guess above, that start-up caused it, was wrong. The delay was 3.7 s, with spikes to 5.9 s from [lost barriers](bugs/X195-barrier-sent-only-to-initiator.md). With 300 trades a second on three shared CPUs, the p99 was 5.6, 5.6 and 5.8 s before
+the fix, and 4.1 and 3.8 s after it. The median stayed at 3.5 s.
+
+## Pacing the log
+
+The journal reads, the sealing and the uploads now pause like other background work, until their next pass is due. `scripts/measure-archive DIRECTORY cost` alternated `4e019a32` and `b7e071e5` at 125,000 ops/s, on the idle machine above, with the
+archive in memory. Each figure is one run of 12 s; steal time was 0 to 7%.
+
+| | Unpaced | Paced |
+|---|---|---|
+| CAS p99 without an archive, before and after, ms | 18 and 11; 10 and 10; 12 and 16 | 11 and 9; 11 and 10; 10 and 16 |
+| With the log | 24; 14; 18 | 16; 19; 15 |
+| With the log and a feed | 21; 15; 15 | 16; 20; 23 |
+| CPU time that the log adds | 7; 5; 6% | 5; 9; 6% |
+
+**No gain is established, and the log misses both goals.** A feed adds at most 3% of CPU time. The loops are three quarters busy at this rate, so any further CPU time probably lengthens their queues, in bursts or not.
+
 ## What remains
 
-1. The p99. The seal and upload threads work in bursts on the loops' cores, and only charge the background budget. Pacing them is untried, and must not make them fall behind, which causes a gap.
+1. The log's cost. Merges could copy blocks without decoding them, and the engine could hand over outcomes instead of reading them from the journal. The survey is not paced.
 2. A record holds the whole previous row, and the engine's memory and transfer estimates do not count it.
-3. No automated test covers `obsolete` or rebased ranges. The simulator checks the records, but does not run the consumer.
+3. No automated test covers `obsolete`, and only a unit test covers rebased ranges. The simulator checks the records, but does not run the consumer.
 4. A consumer far behind reads a block of every range of a merged segment for each batch. That was not timed with a long log. It also keeps the intervals of all retained segments in memory.

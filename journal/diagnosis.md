@@ -26,4 +26,9 @@ Peak of the main job on 32 cores, alternating `60e96c3c` and `68a71ffa`: 161, 19
 Wrong guess: it would lead the lists by total cost. Beside the main job, the node throttled a client that counted 50,000 rows to one request a second. Its cost of 17 ms a second was a sixth of the main job's first statement, and it was not among the first three
 statements or clients. `admin top` now also ranks by the cost of one request. That list named the client, statement and partition first, 6 s after the command's start.
 
-cqlsh itself was not available. `test_cqlsh_requests.py` reads traces through the Python driver, on which it is built.
+A second run had 0.84% of 5,985 samples, and named the greedy client after 6.2 s.
+
+## cqlsh
+
+A tester, which is a model, ran the cqlsh of Cassandra 5.0.9 and of the 6.0 branch against three nodes, also with TLS and a login. Tracing, the views and their permissions, `DESCRIBE` and the replay of its output, `COPY`
+and `RETURNING` worked, and no view, trace or log showed a value. Only 6.0 can send `BEGIN TRANSACTION`. `test_cqlsh_requests.py` sends such requests in the build.

@@ -13,3 +13,5 @@ results, and that each ledger has no gap and no negative balance.
 | 70 s, 48,000 listings | 47,998 | 40,505 | 6,788 | 705 | 9,129 | 0 |
 
 The purchase writes neither the item nor the seller's credit to the ledger, so the script can only bound the fall between consecutive balances. It injects no network partition and no loss of a majority.
+
+[scripts/time-purchases.py](scripts/time-purchases.py) times the purchase on six nodes with round trips of 100 ms, on busy CPUs. The median was 118 ms and the p90 131 ms, so it takes one round trip.

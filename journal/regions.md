@@ -29,6 +29,9 @@ would need pending nodes that wait until all new datacenters have registered, an
 
 With one node in each region, trades from A took 63 ms at the median. With two they take 91 ms, because half of them cross replica sets, and a coordinator that is no replica needs all three votes.
 
+A later run with one node in each region, on three shared CPUs, had no error: a CAS took 63, 62 and 95 ms at the median from A, B and C. The main job reached 21,600 ops/s, trades took 64 ms, and the drop sold 27,100 a second. While A was
+killed, no request from B took over 0.5 s.
+
 ### Round trips of 300 ms
 
 With 300 ms on all links and six nodes, before the credits of flow control: CAS p50 303 ms at 4,900 ops/s, trades 303 ms, a drop of 6,500 to 8,600 a second, and no error, also while a region was killed. A join, a restart and the archive worked.

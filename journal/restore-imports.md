@@ -28,9 +28,24 @@ After these runs, base copies got 12 threads instead of 4, and the drain 8 reque
 On an idle machine, three nodes with eight cores each, 1.9 GB in 64 ranges and default settings, in one run: base copies took 2.0 to 2.7 s on each node (220 to 290 MB/s), and the
 whole restore command 7.3 s (260 MB/s on each node). More nodes were not run.
 
+## Interrupted restores
+
+[`scripts/interrupt-restores.py`](scripts/interrupt-restores.py) ran 20 seeds, each a cluster restore and a table restore of 38 MB into three or four nodes. It killed the command, a node or everything 105 times, and the command resumed 77 times.
+Every result equalled the source; the cluster restores were read through each node. The script was not run against the code that had W134.
+
+## Memory
+
+One node with a heap of 256 MiB, 256 MiB for storage and 64 ranges; the command had the same heap. The cluster restore includes the restored table, which is only in the log.
+
+| Rows | Peak resident MiB: load and base copies | Then a table restore | A cluster restore of twice the rows |
+|---|---|---|---|
+| 121 MB | 543 | 617 | 447 |
+| 1,212 MB | 741 | 779 | 490 |
+
 ## What remains
 
 1. Pack small ranges into one base object and one table file.
 2. Sort a long log on disk. Today a range's log is read again for each part of it that fits the memory.
 3. Time S3 on idle CPUs. One node that shared three busy CPUs with SeaweedFS and the command wrote base copies at 94 MB/s, restored a cluster at 66 MB/s, and a table at 16 MB/s, in single runs of 450 to 900 MB.
-4. A table restore commits its rows, so it is far below 200 MB/s.
+4. A table restore commits its rows, so it is far below 200 MB/s. It costs the event loops about 20 s of CPU time for each GB and replica. A quarter of that was the recomputing of each command's tokens, which is now done once.
+5. Run `scripts/measure-archive` with `rates` on an idle machine. It times S3 and six nodes, and has only been tried with a small data set.
