@@ -45,3 +45,8 @@ The events ran at 2,500 ops/s for each core, 2% of it trades. Two generators had
 `rondo-client` had no error in 31 million requests, and its slowest CAS took 2.4 s. No generator saw a wrong answer, and all final checks were complete.
 
 **The drop failed.** Its 5,000 buyers made 3,100 purchases a second, and got 36,069 refusals and 12,683 timeouts in 20 s. With three nodes, a batch of purchases has one replica set. With twelve it has all of them, and waits for the slowest.
+
+## Second run
+
+Two questions are left. Does the drop succeed now that its coordinator stays on the row and its batches overlap? And how much of the loss at twelve nodes is the hosts'?
+For the second, the same twelve machines first form four clusters of three, and then one of twelve.
