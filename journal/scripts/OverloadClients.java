@@ -71,6 +71,7 @@ public final class OverloadClients {
     private static final LongAdder REFUSALS = new LongAdder();
     private static final LongAdder CLOSED_CONNECTIONS = new LongAdder();
     private static final LongAccumulator LAG_MILLIS = new LongAccumulator(Math::max, 0);
+    private static final LongAccumulator LAST_FAILED_START_NANOS = new LongAccumulator(Math::max, Long.MIN_VALUE);
     private static volatile double ratePerSecond;
     private static List<InetSocketAddress> addresses;
     private static List<ByteBuffer> statementIds;
@@ -176,6 +177,7 @@ public final class OverloadClients {
                 LATENCY_MICROS.recordValue(Math.max(0, System.nanoTime() - request.startNanos) / 1000);
             } else {
                 ERRORS.increment();
+                LAST_FAILED_START_NANOS.accumulate(request.startNanos);
                 ERROR_COUNTS.merge(errorReason, 1L, Long::sum);
             }
         }
@@ -295,6 +297,7 @@ public final class OverloadClients {
     private static double runPhase(String name, int secondCount, double peakRate) throws InterruptedException {
         StringBuilder timeline = new StringBuilder();
         long successCount = 0;
+        long startNanos = System.nanoTime();
         for (int second = 0; second < secondCount; second++) {
             Thread.sleep(1000);
             Histogram latency = LATENCY_MICROS.getIntervalHistogram();
@@ -305,6 +308,9 @@ public final class OverloadClients {
         double rate = successCount / (secondCount - 2.0);
         System.out.printf("%s: %.0f/s (%.0f%%)%s%n", name, rate, ratePerSecond == 0 ? 100 : 100 * rate / peakRate, timeline);
         System.out.println("Errors so far, by reason: " + ERROR_COUNTS);
+        if (LAST_FAILED_START_NANOS.get() > startNanos) {
+            System.out.printf("The last failed request was sent %d ms into this phase%n", (LAST_FAILED_START_NANOS.get() - startNanos) / 1_000_000);
+        }
         return rate;
     }
 

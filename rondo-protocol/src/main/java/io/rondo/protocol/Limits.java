@@ -4,8 +4,8 @@ package io.rondo.protocol;
  * The thresholds of admission control, for one engine.
  *
  * @param maxWaitMicros the longest time for which an engine queues a request, whatever its deadline
- * @param standingQueueMicros the duration from which a queue for busy replicas is overload, and no longer a burst
- * @param standingQueueLength the length of such a queue at which further requests are refused at once
+ * @param sheddingMicros the time without a request that lacks a credit, after which an overload counts as ended
+ * @param standingQueueLength the length of a queue for busy replicas at which, in an overload, further requests are refused at once
  * @param targetDelayMicros the time for which the requests of peers should queue at most
  * @param minCredit the requests that a peer may have queued before its first pong, and at a saturated engine
  * @param maxCredit the requests that a peer may have queued at an idle engine
@@ -21,7 +21,7 @@ package io.rondo.protocol;
  */
 public record Limits(
         long maxWaitMicros,
-        long standingQueueMicros,
+        long sheddingMicros,
         int standingQueueLength,
         long targetDelayMicros,
         int minCredit,
@@ -48,7 +48,7 @@ public record Limits(
     public static Limits createDefault(long requestTimeoutMicros) {
         return new Limits(
                 /* maxWaitMicros= */ requestTimeoutMicros * 2 / 3,
-                /* standingQueueMicros= */ requestTimeoutMicros / 3,
+                /* sheddingMicros= */ requestTimeoutMicros / 9,
                 /* standingQueueLength= */ 1024,
                 /* targetDelayMicros= */ requestTimeoutMicros / 15,
                 /* minCredit= */ 4,

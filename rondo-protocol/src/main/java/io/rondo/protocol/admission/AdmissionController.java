@@ -36,8 +36,6 @@ public final class AdmissionController {
     private final class WaitQueue {
         final Bottleneck bottleneck;
         final Queue<Entry> entries = new PriorityQueue<>(Entry.DEADLINE_ORDER);
-        final long createdMicros = scheduler.getNowMicros();
-        long lastArrivalMicros;
 
         /** Whether a waiter has resumed, and not yet taken its capacity. */
         boolean isResuming;
@@ -62,13 +60,11 @@ public final class AdmissionController {
     private final Observer observer;
     private final Capacity capacity;
 
-    /** A window opens with each pong, so an overload counts as lasting for this time after its last sign. */
-    private final long retentionMicros;
-
     private final Map<Bottleneck, WaitQueue> queues = new LinkedHashMap<>();
     private Scheduler.Timer pollTimer = Scheduler.Timer.NONE;
     private boolean isPollDeferred;
     private long entryCount;
+    private long overloadEndMicros = Long.MIN_VALUE;
 
     public AdmissionController(
             Identity self,
@@ -81,7 +77,6 @@ public final class AdmissionController {
         this.self = self;
         this.settings = settings;
         this.limits = settings.limits();
-        this.retentionMicros = limits.standingQueueMicros() / 3;
         this.scheduler = scheduler;
         this.failureDetector = failureDetector;
         this.credits = credits;
@@ -107,9 +102,7 @@ public final class AdmissionController {
             return;
         }
         WaitQueue queue = queues.computeIfAbsent(bottleneck, WaitQueue::new);
-        queue.lastArrivalMicros = scheduler.getNowMicros();
-        if (isOverloaded(queue)) {
-            shedRequest(waiter, requireNonNull(bottleneck.shards()));
+        if (bottleneck.reason() == Failure.REPLICAS_BUSY && tryShedRequest(waiter, queue)) {
             return;
         }
         observer.countEvent(Event.REQUEST_HELD);
@@ -146,19 +139,27 @@ public final class AdmissionController {
         });
     }
 
-    /** Other queues drain faster the longer they are, in batches, or all at once. */
-    private boolean isOverloaded(WaitQueue queue) {
-        return queue.bottleneck.reason() == Failure.REPLICAS_BUSY
-                && queue.entries.size() >= limits.standingQueueLength()
-                && scheduler.getNowMicros() - queue.createdMicros >= limits.standingQueueMicros();
-    }
-
-    private void shedRequest(Waiter waiter, Shards shards) {
-        if (shards.getBit(self.getNodeId()) != 0) {
-            credits.startShedding(retentionMicros);
+    /**
+     * An overload starts when a request has used half of its time without a credit, and lasts while further ones wait. Other queues
+     * drain faster the longer they are, in batches, or all at once.
+     */
+    private boolean tryShedRequest(Waiter waiter, WaitQueue queue) {
+        long nowMicros = scheduler.getNowMicros();
+        Entry oldest = queue.entries.peek();
+        if (nowMicros >= overloadEndMicros
+                && (oldest == null || oldest.waiter().getDeadlineMicros() - nowMicros > limits.maxWaitMicros() / 2)) {
+            return false;
+        }
+        overloadEndMicros = nowMicros + limits.sheddingMicros();
+        if (queue.entries.size() < limits.standingQueueLength()) {
+            return false;
+        }
+        if (requireNonNull(queue.bottleneck.shards()).getBit(self.getNodeId()) != 0) {
+            credits.startShedding(overloadEndMicros);
         }
         observer.countEvent(Event.REQUEST_SHED);
         waiter.fail(Failure.REPLICAS_BUSY);
+        return true;
     }
 
     private void schedulePoll() {
@@ -168,8 +169,7 @@ public final class AdmissionController {
     }
 
     private void pollQueues() {
-        long retainedMicros = scheduler.getNowMicros() - retentionMicros;
-        queues.values().removeIf(queue -> queue.entries.isEmpty() && queue.lastArrivalMicros < retainedMicros);
+        queues.values().removeIf(queue -> queue.entries.isEmpty() && !queue.isResuming);
         List.copyOf(queues.values()).forEach(this::advanceQueue);
         schedulePoll();
     }

@@ -91,11 +91,11 @@ public final class CreditIssuer {
     }
 
     /**
-     * Grants no credit to the nodes that share no range with this one, for {@code durationMicros}. Drivers send a refused request to
+     * Grants no credit to the nodes that share no range with this one, until {@code endMicros}. Drivers send a refused request to
      * one node after another, and it would return from each of them at several times its cost.
      */
-    void startShedding(long durationMicros) {
-        sheddingUntilMicros = scheduler.getNowMicros() + durationMicros;
+    void startShedding(long endMicros) {
+        sheddingUntilMicros = endMicros;
     }
 
     public Pong createPong(int nodeId, Ping ping, int acceptingIncarnation) {

@@ -111,7 +111,7 @@ public record Parameters(
     private static Limits createSmallLimits(long requestTimeoutMicros, SeededRandom random) {
         return new Limits(
                 /* maxWaitMicros= */ requestTimeoutMicros / random.nextInt(2, 5),
-                /* standingQueueMicros= */ requestTimeoutMicros / random.nextLogUniform(10, 400),
+                /* sheddingMicros= */ requestTimeoutMicros / random.nextInt(1, 10),
                 /* standingQueueLength= */ random.nextInt(1, 4),
                 /* targetDelayMicros= */ requestTimeoutMicros / 15,
                 /* minCredit= */ 1,

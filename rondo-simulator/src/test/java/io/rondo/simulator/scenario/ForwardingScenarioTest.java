@@ -201,6 +201,17 @@ class ForwardingScenarioTest {
     }
 
     @Test
+    void suspectedCoordinatorGetsNoFurtherCommand() {
+        submitWrites(7).forEach(scenario::awaitSuccess);
+        scenario.crash(PREFERRED_NODE_ID);
+        scenario.append(7, TOKEN_A);
+        scenario.runFor(70 * MILLISECOND);
+
+        submitWrites(7).forEach(scenario::awaitSuccess);
+        scenario.finish();
+    }
+
+    @Test
     void gracefulStopFailsNoCommand() {
         AtomicBoolean isStopped = new AtomicBoolean();
         List<Operation> writes = new ArrayList<>();

@@ -180,12 +180,41 @@ class OverloadScenarioTest {
         for (int index = 0; index < 4_800; index++) {
             writes.add(scenario.append(1, TOKEN_A - burst.size() - index));
             scenario.runFor(MILLISECOND / 4);
+            if (index == 4_000) {
+                sendExpiringWrite(1);
+            }
         }
 
         assertThat(writes.subList(writes.size() - 200, writes.size()))
                 .filteredOn(Operation::isAnswered)
                 .extracting(Operation::getAnswer)
                 .contains(new Operation.Answer.Failed(Failure.REPLICAS_BUSY));
+    }
+
+    /** After the burst, writes arrive about as fast as they finish. Each write waits for less than half of its deadline. */
+    @Test
+    void lastingBacklogOfShortWaitsFailsNoRequest() {
+        IntStream.of(2, 3).forEach(nodeId -> scenario.getMachine(nodeId).setTaskMicros(200));
+        List<Operation> writes = new ArrayList<>();
+        for (int index = 0; index < 6_000; index++) {
+            writes.add(scenario.append(1, TOKEN_A - index));
+            scenario.runFor(index < 2_400 ? 0 : 380);
+        }
+
+        writes.forEach(scenario::awaitSuccess);
+    }
+
+    @Test
+    void lastingOverloadIsRefusedAtOnceAndNeverTimesOut() {
+        IntStream.of(2, 3).forEach(nodeId -> scenario.getMachine(nodeId).setTaskMicros(MILLISECOND));
+        List<Operation> writes = new ArrayList<>();
+        for (int index = 0; index < 4_000; index++) {
+            writes.add(scenario.append(1, TOKEN_A - index));
+            scenario.runFor(MILLISECOND / 2);
+        }
+
+        assertThat(writes.getLast().getAnswer()).isEqualTo(new Operation.Answer.Failed(Failure.REPLICAS_BUSY));
+        assertThat(writes).map(scenario::awaitAnswer).doesNotContain(new Operation.Answer.Failed(Failure.TIMEOUT));
     }
 
     /** Drivers send what a replica refuses to the other nodes, through which it would return at a higher cost. */
@@ -283,7 +312,15 @@ class OverloadScenarioTest {
         for (int index = 10 * startMillis; index < 10 * endMillis; index++) {
             scenario.append(1 + index % 2, TOKEN_A - index);
             scenario.runFor(MILLISECOND / 10);
+            if (index == 11_000) {
+                IntStream.of(1, 2).forEach(this::sendExpiringWrite);
+            }
         }
+    }
+
+    /** It has used most of its time, which starts an overload sooner than the backlog would. */
+    private void sendExpiringWrite(int nodeId) {
+        scenario.sendWithDeadline(nodeId, TOKEN_A + 10, true, MILLISECOND);
     }
 
     /** Keeps the journals of range 0 syncing, so that the timeouts follow the sync time. */
