@@ -71,3 +71,23 @@ Every failure came in a few seconds in which cold nodes took their load. Next: a
 - The cost to the main job was not measured on a quiet machine. Neither were the surge, 24 nodes at three times their peak, the loss of a zone, and the join of 30 nodes to 300.
 - A third replica that is saturated still gets every message (K20).
 - Admission has not shrunk: forwarding added more lines than the removed modes had. Byte budgets in place of `LargeRows`, `LargeRowTokens` and `CostPredictor` were not started.
+
+## When to refuse at once
+
+On 12 machines, stock drivers got 2,900 `Overloaded` while a node was down or returning, many in seconds whose p99 was below 500 ms. A queue for busy replicas refused at once when it had *existed* for 500 ms, however short its waits.
+We infer that this caused them; the logs do not name the reason.
+
+Each cell is one run of [`overload peak`](scripts/overload): three nodes on 2 CPUs, with a peak of 81,000 to 108,000 a second.
+
+| An overload starts when | Lowest second at three times the peak | Goodput | The last failed request was sent, after the end |
+|---|---|---|---|
+| a request has expired | 1,385; 19,293 | 53%; 50% | 0.7 s; 3.0 s |
+| a request has used half of its time (chosen) | 24,364 | **57%** | **2.6 s** |
+
+With the first rule, the queue grew to `max_requests`, and the requests that it then started had mostly timed out at their clients. The cost of the second is that the first refusals come a little later than before.
+The old rule gave 57,000 a second in a run whose peak was measured cold, so it is neither shown nor excluded that it does better.
+
+**The goals of 90% and 1 s are missed.** The earlier 93% compared with a peak of 64,300, which was presumably measured before the JIT compiler had finished. In a profile of the overload, the compilers took 21% of a node's samples and the collector 9%.
+Errors also last because a request that is refused after 1 s waits at its next node until the driver's timeout.
+
+A surge from 32 to 80% of the peak caused no error in three runs on warm nodes. Two further runs failed requests: about 45 s into the load, the compilers take half of these CPUs again, presumably after the first flush.
