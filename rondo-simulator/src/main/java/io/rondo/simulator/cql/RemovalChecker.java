@@ -32,9 +32,10 @@ final class RemovalChecker {
                     id,
                     completeMicros);
         } else {
+            ClockGaps gaps = cluster.getControlPlane().getTopology().clockGaps().selectEndedBy(completeMicros);
             Invariant.EXPIRY.require(
                     Partition.getTableId(row.key()) != Partition.NO_TABLE
-                            && !StoredRow.decode(row.value(), completeMicros, ClockGaps.NONE)
+                            && !StoredRow.decode(row.value(), completeMicros, gaps)
                                     .isLive(),
                     "a row is removed that has not expired at the completeness %d",
                     completeMicros);
