@@ -171,6 +171,18 @@ func TestCountersGeneratedKeysPagingAndSchemaStatements(t *testing.T) {
 	f.assertEqual(len(rows), 3)
 }
 
+func TestMetadataChangeIsNotSpeculative(t *testing.T) {
+	f := createFixture(t)
+	policy := &gocql.SimpleSpeculativeExecution{NumAttempts: 2, TimeoutDelay: time.Microsecond}
+	for _, statement := range []string{"CREATE TABLE drafts (id int PRIMARY KEY)", "/* SELECT */ truncate drafts"} {
+		query := f.session.Query(statement).Idempotent(true).SetSpeculativeExecutionPolicy(policy)
+		f.assertNoError(query.Exec())
+		// An abandoned execution is counted when it ends.
+		time.Sleep(100 * time.Millisecond)
+		f.assertEqual(query.Attempts(), 1)
+	}
+}
+
 func TestApplicationKeepsItsRequestIDAndPayload(t *testing.T) {
 	f := createFixture(t)
 	player, clauseID := f.createWallet("", 0), gocql.TimeUUID()

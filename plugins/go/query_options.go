@@ -102,7 +102,11 @@ func (query *Query) RetryPolicy(policy gocql.RetryPolicy) *Query {
 }
 
 // SetSpeculativeExecutionPolicy is like gocql.Query.SetSpeculativeExecutionPolicy.
+// It has no effect on a TRUNCATE or a change of the schema or the roles, which take no request ID.
 func (query *Query) SetSpeculativeExecutionPolicy(policy gocql.SpeculativeExecutionPolicy) *Query {
+	if isMetadataChange(query.Statement()) {
+		return query
+	}
 	query.Query.SetSpeculativeExecutionPolicy(policy)
 	query.hasSpeculation = policy != nil && policy.Attempts() > 0
 	return query

@@ -7,6 +7,17 @@ func isWrite(statement string) bool {
 	return hasKeyword(text, "INSERT") || hasKeyword(text, "UPDATE") || hasKeyword(text, "DELETE") || hasKeyword(text, "BEGIN")
 }
 
+// isMetadataChange reports whether statement changes the schema or the roles, or truncates a table.
+func isMetadataChange(statement string) bool {
+	text := skipComments(statement)
+	for _, keyword := range [...]string{"TRUNCATE", "CREATE", "ALTER", "DROP", "GRANT", "REVOKE"} {
+		if hasKeyword(text, keyword) {
+			return true
+		}
+	}
+	return false
+}
+
 // enableValues works around gocql, which prepares a statement that starts with BEGIN only if its last word is "batch".
 func enableValues(statement string) string {
 	text := skipComments(statement)

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A session that gives each execution of a write a request ID, and resends the write until its outcome is known. A write
  * returns its result, fails with {@link UnknownOutcomeException}, or fails with an error of the driver and was not applied.
- * All other requests go to the driver unchanged. Thread-safe.
+ * A {@code TRUNCATE} and a change of the schema or the roles lose their idempotence. Other requests go to the driver unchanged. Thread-safe.
  */
 public final class ExactlyOnceSession extends SessionWrapper implements CqlSession {
     private static final Duration DEFAULT_RESEND_TIMEOUT = Duration.ofSeconds(10);
@@ -75,14 +75,15 @@ public final class ExactlyOnceSession extends SessionWrapper implements CqlSessi
                 return (ResultT) ResultSets.newInstance(Futures.awaitResult(() -> startWrite(statement)));
             }
         }
-        return delegate.execute(request, resultType);
+        return delegate.execute(
+                request instanceof Statement ? Statements.preventCopies((Statement<?>) request) : request, resultType);
     }
 
     @Override
     public ReactiveResultSet executeReactive(Statement<?> statement) {
         return Statements.needsRequestId(statement)
                 ? new DefaultReactiveResultSet(() -> startWrite(statement))
-                : delegate.executeReactive(statement);
+                : delegate.executeReactive(Statements.preventCopies(statement));
     }
 
     /**

@@ -9,9 +9,8 @@ import java.util.regex.Pattern;
 
 /** Selects the statements that get a request ID. */
 final class Statements {
-    private static final Pattern WRITE_START = Pattern.compile(
-            "(?:[\\s\\uFEFF]++|(?:--|//)[^\\r\\n]*+|/\\*.*?\\*/)*+(?:INSERT|UPDATE|DELETE|BEGIN)",
-            Pattern.CASE_INSENSITIVE | Pattern.DOTALL);
+    private static final Pattern WRITE_START = compileStart("INSERT|UPDATE|DELETE|BEGIN");
+    private static final Pattern METADATA_CHANGE_START = compileStart("TRUNCATE|CREATE|ALTER|DROP|GRANT|REVOKE");
 
     private Statements() {}
 
@@ -25,17 +24,28 @@ final class Statements {
                         || statement.getCustomPayload().containsKey(PendingWrite.MODE_KEY));
     }
 
-    private static boolean isWrite(Statement<?> statement) {
-        if (statement instanceof BoundStatement) {
-            return isWrite(((BoundStatement) statement).getPreparedStatement().getQuery());
-        }
-        if (statement instanceof SimpleStatement) {
-            return isWrite(((SimpleStatement) statement).getQuery());
-        }
-        return statement instanceof BatchStatement;
+    /** A change of the schema or the roles, or a {@code TRUNCATE}, takes no request ID. So the driver must send no copy of it. */
+    static Statement<?> preventCopies(Statement<?> statement) {
+        return METADATA_CHANGE_START.matcher(getQuery(statement)).lookingAt()
+                ? statement.setIdempotent(false)
+                : statement;
     }
 
-    private static boolean isWrite(String query) {
-        return WRITE_START.matcher(query).lookingAt();
+    private static boolean isWrite(Statement<?> statement) {
+        return statement instanceof BatchStatement
+                || WRITE_START.matcher(getQuery(statement)).lookingAt();
+    }
+
+    private static String getQuery(Statement<?> statement) {
+        if (statement instanceof BoundStatement) {
+            return ((BoundStatement) statement).getPreparedStatement().getQuery();
+        }
+        return statement instanceof SimpleStatement ? ((SimpleStatement) statement).getQuery() : "";
+    }
+
+    private static Pattern compileStart(String keywords) {
+        return Pattern.compile(
+                "(?:[\\s\\uFEFF]++|(?:--|//)[^\\r\\n]*+|/\\*.*?\\*/)*+(?:" + keywords + ")",
+                Pattern.CASE_INSENSITIVE | Pattern.DOTALL);
     }
 }

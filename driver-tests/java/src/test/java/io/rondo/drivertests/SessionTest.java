@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
+import com.datastax.oss.driver.api.core.connection.ClosedConnectionException;
 import com.datastax.oss.driver.api.core.cql.AsyncResultSet;
 import com.datastax.oss.driver.api.core.cql.BatchStatement;
 import com.datastax.oss.driver.api.core.cql.BatchType;
@@ -113,6 +114,14 @@ class SessionTest extends PluginTestBase {
     @ValueSource(strings = {"SELECT * FROM wallets", "/* UPDATE */ DROP TABLE IF EXISTS absent"})
     void otherStatementsAreNotResent(String query) {
         assertThrows(WriteTimeoutException.class, () -> session.execute(query + " -- fault:late:java"));
+    }
+
+    @Test
+    void driverSendsNoCopyOfAMetadataChangeThatIsMarkedAsIdempotent() {
+        Statement<?> drop = SimpleStatement.newInstance("/* fault:closed: */ drop TABLE IF EXISTS absent")
+                .setIdempotent(true);
+
+        assertThrows(ClosedConnectionException.class, () -> session.execute(drop));
     }
 
     @Test
