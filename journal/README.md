@@ -7,6 +7,8 @@ The tag `baseline`, commit `9218a23588bbdb0a3114f7103a92bae9d25f5ff7`, is the fi
 versions are measured against it.
 
 - [The audit](audit.md)
+- [Long campaigns before 0.7.0](long-campaigns.md)
+- [Which wrong answers have no fix](impossibility-check.md)
 - [Backup and restore](backup.md)
 - [The archive](archive.md)
 - [The change feed](change-feed.md)

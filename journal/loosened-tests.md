@@ -93,12 +93,38 @@ A model that wrote none of these changes compared them with `c3314bcd`, by readi
 | `ClockIT` no longer expects a step to expire a row. | Justified: it asserts the new rule that a step shortens no TTL (K6). |
 | `LargeInputIT` expects a large `count(*)` to succeed. | Justified: its refusal was U65. The heap check remains. The test does not check the count. |
 
+## The remaining changes of 0.7.0
+
+A model that wrote none of these compared them with `c3314bcd`.
+
+| Change | Check | Verdict |
+|---|---|---|
+| `RowChecker`, `FinalChecks` and `ArchiveChecker` accept a missing expired row. | Read | Justified: only the exact key and value that `RemovalChecker` has passed, and in a base copy only if it has expired at the restored point. |
+| `RemovalChecker` is new. | It ignored clock gaps, and so accepted an early removal after a step. | **Tightened** |
+| `ArchiveChecker` joins intervals by token, and `CampaignTest` no longer excuses seed 53 (U90). | Six planted bugs of the archive are detected. | As strict. It now shares `selectChain` with the product, but compares the result with the serial order. |
+| `SweepRateTest`, `ContentionGroupsTest` and `RequestWindowTest` were deleted, with two cases of `SlowClusterScenarioTest` and one of `CommandWindowScenarioTest`. | Read | Justified: their mechanisms are gone. `GarbageCompactionTest`, `ForwardingScenarioTest` and `CreditScenarioTest` cover the successors. No short test shows that removal keeps up with a rate of writes. |
+| `SparseBurstScenarioTest` was deleted. | Restored without the case whose method is gone: three of four cases fail, since such a burst now has 74 batched commands, not 0 or 20. | Justified as a change of design. Larger batches block more tokens under K11. |
+| `MixedBatchScenarioTest` runs without anchors, except for its random losses. | With anchors, two cases fail: the anchor commits the batch, so results need not wait and the write survives. | Justified. Mixed batches without an anchor still occur. |
+| It and `BatchQueueScenarioTest` refuse forwarded commands. | With forwarding, seven cases never reach the state that they set up. No invariant fails. | Justified |
+| `TableLookupTest` tries a direct read three times. | Read | Justified: the product falls back to a blocking read. A reader that dropped what exceeds its 128 buffers would still fail, as an attempt may lose under 100 of 1,001. |
+| `patterns.py` allows a `WriteTimeout` for each pair of equal Python writes in one microsecond. | Read | Justified (U61): the proxy must have seen the pair, and plug-ins get no allowance. |
+| `TtlStartTest` uses delays of 170 ms, not 130. | The passing test passes at 130 ms too. | **Restored** that value. The expected failure moved with the product's limit, and 150 ms became an assertion. |
+| `ChangeFeedIT` deletes four segments, not two. | Two passed once. | Justified: segments became half as long. |
+| `verify --scenario drop-majority` sells one row throughout, since seed 2 failed. | The first form passed seeds 1 to 5 at `c0166ccf`; its failure depends on timing. | **Weaker**: the failure was real (K11), and the workload changed to avoid it. `AnchorScenarioTest.dropOutlivesAnOutageDuringItsFirstPurchase` now shows it every time, as an expected failure. |
+| The static campaign has 800 seeds, not 400. | Read | Justified: more seeds for the same checks, after one event was missed. |
+| `RingPlannerTest` took its expected shares from the planner's `ZoneQuota`. | With its own formula, all 27 cases pass. | **Restored** |
+| `RingChangeTest` no longer expects a live node's replacement to be refused. | Read | Justified: that is a feature now, with `NodeSizeTest`. |
+| `RequestIdTest` counts a horizon for each range, `RequestRetentionIT` forces a compaction, `ScrubScenarioTest` blocks `FilteredScrub`, and `CheckedDatabase` hides expired rows. | Read | Justified: they follow the product, with the same assertions. |
+| `EngineBudgetTest` | | Unchanged |
+| `Residues` excused W92, U69, and a CAS that is marked as idempotent. | See [the campaigns](long-campaigns.md). | W92 and the CAS are justified. U69's allowance hid an avoidable error, and is **tightened**. |
+| `CommandWindowScenarioTest` expects 16 proposals, not 4. | Read | Stricter: the initial credit alone met the old count. |
+
 ## Changes of 0.7.0 that still need an independent check
 
-- `CampaignTest.archiveHoldsTheSerialOrder` expected seed 53 to fail until [U90](bugs/U90-archive-gap-after-a-move.md) was fixed, and runs 150 seeds with ring changes, not 100.
 - `ArchiveIT` damages every base copy of a range. It failed once when it damaged one; that a second copy existed is inferred from the code.
-- `Residues` in the simulator gained three allowances after seeds failed: W92, U69, and a winning CAS that is marked as idempotent.
 - `NativeProtocolTest` tolerates timeouts for mutated frames, and the test of concurrent password changes accepts two errors.
-
-The resend pattern with two Python sessions on one row failed in 4 of 150 runs, each time because both processes had stamped an equal write in the same microsecond (U61).
-It now allows one `WriteTimeout` for each such pair that its proxy has seen, and no other error. Nobody else has checked this change.
+- The model that wrote the last table made these changes itself, after [failed seeds](long-campaigns.md):
+  - `HistoryChecker` lets a read-only command execute twice, if one execution explains its result.
+  - `ClockCheck` waits until the journal is below its limit.
+  - `Residues` excuses a lost CAS of gocql even if the node saw the connection close.
+  - Two tests expect `ReadTimeout` in place of `WriteTimeout` (U69), and one opens its pooled connection earlier (W207).
