@@ -83,6 +83,7 @@ versions are measured against it.
 - [Caching each token on one replica](home-replicas.md)
 - [The shape and pace of compaction](compaction.md)
 - [Runs with 15 GB a node](large-data.md)
+- [Rows of 16 times the memory](dense-nodes.md)
 - [The loops write the journal](direct-journal.md)
 - [The choice of the protocol and its fast quorums](protocol-choice.md)
 - [The roofline of the main job](roofline.md)

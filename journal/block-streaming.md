@@ -36,6 +36,8 @@ and in equal zones those are the same two nodes for all of a node's ranges, so t
 
 ## Not shown
 
+[Later runs on quiet cores](dense-nodes.md#rebuilds) missed both goals.
+
 **500 MB/s, and a CAS p99 within twice the normal one, were not measured on quiet cores.** One `replace` run on the three shared CPUs, at 1,500 operations a second, copied 55 MB/s, and the p99 rose from 24 to 90 ms.
 Nor was the default of 4,096 ranges timed, where [epochs bound the rate](streaming-rate.md) of small data. This is the run that is due, on 32 cores:
 

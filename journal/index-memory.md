@@ -33,5 +33,5 @@ The cost of the second level for a resident lookup was not measured.
 Computed, for 128 GB of memory and 16 loops.
 
 - Indexes and filters take 22 to 30 GB, of a limit of about 44. Beyond it, a node still needs about 5 KB and two descriptors for each of its 16,000 to 20,000 files.
-- **A start still grows with the number of files**, by 0.9 s for 700 here. That would be 19 s on three CPUs, against 52 before; more cores open them in parallel.
+- **A start still grows with the number of files**, by 0.9 s for 700 here. That would be 19 s on three CPUs, against 52 before; more cores open them in parallel. [A later run](dense-nodes.md#start-time) suggests less.
 - Files of 0.6.0 have a flat index, which stays in memory and is read at each start until a compaction rewrites the file.

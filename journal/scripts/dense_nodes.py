@@ -70,6 +70,10 @@ def build_bench_command(options: argparse.Namespace, *arguments: str) -> list[st
     ]
 
 
+def compute_scarce_memory_mib(options: argparse.Namespace) -> int:
+    return int(options.megabytes) * 1_000_000 // 16 >> 20
+
+
 def prepare_data(options: argparse.Namespace) -> None:
     directory = options.directory / "base"
     start_time = time.monotonic()
@@ -80,6 +84,9 @@ def prepare_data(options: argparse.Namespace) -> None:
     )  # fmt: skip
     try:
         subprocess.run(build_bench_command(options, "--duration=0", "--timeout-ms=20000", "--concurrency=512"), check=True, capture_output=True)
+        # The sizes of the levels follow the memory, so a run with less would start with a backlog of compaction.
+        run_cluster_command(options, directory, "stop")
+        run_cluster_command(options, directory, "start", f"--set=storage_memory_bytes={compute_scarce_memory_mib(options)}MiB")
         while (counters := read_counters(options, directory))["row_pending_compaction_bytes"] > 0:
             time.sleep(1)
         print(f"prepared {counters['row_disk_bytes'] / 3e6:.0f} MB a node in {time.monotonic() - start_time:.0f} s")
@@ -170,7 +177,7 @@ def main() -> None:
     parser.add_argument("--duration", type=int, default=20)
     parser.add_argument("--bench-option", action="append", default=[])
     options = parser.parse_args()
-    options.memory_mib = options.memory_mib or options.megabytes * 1_000_000 // 16 >> 20
+    options.memory_mib = options.memory_mib or compute_scarce_memory_mib(options)
     (prepare_data if options.action == "prepare" else run_measurements)(options)
 
 
