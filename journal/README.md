@@ -102,7 +102,7 @@ versions are measured against it.
 - [Snapshots of a large partition](partition-snapshots.md)
 - [CHECK constraints and RETURNING](constraints.md)
 - [Secondary indexes](indexes.md)
-- [Migration from Cassandra, not landed](migration.md)
+- [Migration from Cassandra](migration.md)
 - [Trades, drops, batches and large values](other-workloads.md)
 - [Restores by ingestion](restore-imports.md)
 - [Unmerged work](unmerged-work.md)

@@ -54,6 +54,17 @@ The steps are those of [constraints](constraints.md): add the index, wait for th
 rows, because a writer that has changed a row since has written its entry. Only a different live entry needs the row. The position is stored after each 2,048 rows, so
 another node continues from there. One node runs a build; dividing the ring among all is the next step for large tables.
 
+**A build is linear after a step.** The first figures were 20 s for a million rows and 436 s for ten million. A repetition on three busy cores, one run for the larger size, gave 30 to 36 s and 444 s.
+The three nodes used 62 µs of CPU time for a row of the small table. For the large one it was 50 to 70 µs up to 3 million rows, and 90 to 145 µs without a trend from there to the end. The cause of that step is unknown.
+At 6 million rows, the row store's reads were 9% of a profile, `BackfillCommand.getTokens` another 9%, and most of the rest the protocol's work for each token.
+
+## Later checks
+
+- The simulator detects the two planted bugs at seeds 2 and 11.
+- [`index_upgrade.py`](scripts/index_upgrade.py) traded 12,965 items through a rolling upgrade from 0.6.0. `CREATE INDEX` was refused until the last node had restarted, and all 5,255 lookups after it were right.
+- With four ranges, the sweep removed the 5,369 entries that a deleted partition had left within 12 s, kept the 500 live ones, and stopped with `DROP INDEX`. It takes one page a second,
+  also of an empty range, so three nodes need hours to visit all of 4,096.
+
 ## Not done
 
 - `recover-range` can lose entries whose rows survive. Rebuilding automatically would stop every query by index for hours, so the operator decides.

@@ -42,16 +42,47 @@ code and a merge of replicas.
 
 ## Measurements
 
-`MigrationCheck` trades and destroys items in Cassandra 5.0.9 up to the pause, runs `start`, continues in Rondo, and compares every owner. Three nodes of each store
-and the client shared three cores. One node of each store was killed during the copy, and Cassandra's stayed down. Single runs:
+Models ran these tests against Cassandra 5.0.9. Three nodes of each store and the client shared three cores of a busy machine, and each figure is a single run.
 
-| Rows | Pause | Trades in Rondo during the copy | Items lost, doubled or revived |
+[`MigrationCheck`](scripts/MigrationCheck.java) trades and destroys items up to the pause, runs `start`, continues in Rondo, and compares every owner. No run lost, doubled or revived an item.
+
+| Rows | Nodes killed | Pause | Trades in Rondo during the copy |
 |---|---|---|---|
-| 200,000 | 8.4 s | 8,271; p99 337 ms, slowest 13 s | none |
-| 2,000,000 | 11.7 s | 5,089; p99 490 ms, slowest 0.7 s | none |
+| 200,000 | none; both stores had just started | 15.3 s | 6,196; p99 495 ms, slowest 4.0 s |
+| 2,000,000 | none | 9.5 s | 6,716; p99 608 ms, slowest 1.4 s |
+| 200,000 | one of each store, during the copy | 11.7 s | 2,818; p99 1,420 ms, slowest 8.1 s |
+| 2,000,000 | Cassandra's during the pause, Rondo's during the copy | 21.0 s | 9,046; p99 251 ms, slowest 1.0 s |
 
-The 13 s are Cassandra's: a read by token is a range read, which it does not retry at another replica, so it times out until the dead node is marked as down. Reading by partition key
+The waits after a kill are Cassandra's: a read by token is a range read, which it does not retry at another replica, so it times out until the dead node is marked as down. Reading by partition key
 would avoid that, but a marker would then have to name the key.
+
+**The pause grows with the number of tables.** For 100 tables, `start` took 28 s on cold nodes and 18 s on warm ones, because the copies of the first tables competed with the creation of the others.
+The background copy now waits while tables are being added, which gives 13 and 10 s. The first guess was the progress query, which reads 128 segments of each table on each node. `start` now asks
+`migration_sources`, which needs no read, but that alone gained nothing on three nodes.
+
+**Copy rate,** without client load. The times of the copies include the start of two commands, and the scan is `MigrationCheck scan`, which only reads.
+
+| Rows | Scan of the source | Copy to 3 replicas | Copy to 1 node | CPU time for a row: Cassandra; Rondo's 3 replicas |
+|---|---|---|---|---|
+| 2,000,000, 20 in a partition | 8.0 to 10.2 s | 24.6 s | 21.8 s cold, 18.0 s warm | 14; 14 µs |
+| 500,000, 1 in a partition | 4.6 to 5.2 s | 17.5 s | 12.7 s | 42; 33 µs |
+
+So one node without replication reached 111,000 rows a second, and three nodes 81,000 together, on cores that they shared with the source. 100,000 for each of three replicas would take 1.4 cores
+of each node, or 3.3 for single-row partitions, and as many of the source. That is computed, not measured.
+
+## Other tests against Cassandra
+
+| Case | Result |
+|---|---|
+| [`migration_types.py`](scripts/migration_types.py): every type as cell, static cell and key; TTLs; counters; partitions of 150,000 rows and of 40 MiB | Equal, by the Python driver and by `compare`. The TTLs of single elements were not compared. |
+| One changed cell in 2 million rows | `compare` names it, and nothing else. |
+| Vectors, views, functions, masks, `COMPACT STORAGE`, an index on a list | All are named, and nothing is created. |
+| One counter update, deletion or CAS a second in the source | `start` refuses. |
+| A backup at 17%, restored with 64 ranges for 4,096; the archive at 26% | The copy continues, and the result has exactly the expected rows. The change feed has only the clients' writes. |
+| Logins in both stores | They work. `--check` missed three permissions that then failed `start` during the pause, and now tests them. |
+| A zero-length `int` | It blocks its partition until it is corrected. It also held `start` for 60 s, because a node counted as connected only after converting a page. |
+
+Reading the code beside these tests showed [W200](bugs/W200-repeated-migration-start.md) and [W201](bugs/W201-unique-index-during-a-migration.md). The simulator detects both planted bugs at its first seed.
 
 ## Not done
 
