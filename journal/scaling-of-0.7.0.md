@@ -50,3 +50,30 @@ The events ran at 2,500 ops/s for each core, 2% of it trades. Two generators had
 
 Two questions are left. Does the drop succeed now that its coordinator stays on the row and its batches overlap? And how much of the loss at twelve nodes is the hosts'?
 For the second, the same twelve machines first form four clusters of three, and then one of twelve.
+
+The package of `cf63c5c5`, with 150,000 players for each generator. Steal time was 1 to 11%, and once 30%. Each figure is one run.
+
+| | Four clusters of 3 | One of 12 |
+|---|---|---|
+| Peak of all twelve machines, ops/s | 387,000 | 303,000 |
+| CPU time for an operation at the peak (µs) | 58 | 66 |
+| The same at 4,200 ops/s for each core | 91 | 89 |
+| CAS p99 there, median second of the last 20 (ms) | 32 to 52 | 66 to 71 |
+| Trades' p99 there, whole run (ms) | 40 to 102 | 84 to 90 |
+
+Four times the nodes keep 78% of the throughput of a core, and the p99 rises by half. The warm-up of 12 s was too short: six of the eight generators began with a backlog of their own,
+which gave their whole runs a p99 of 0.3 to 2 s. No request of these runs failed.
+
+| Drop of 5,000 buyers on 12 nodes | Purchases a second | Errors |
+|---|---|---|
+| Alone | 14,800 | 1.3% |
+| Beside the main job at 40% of its peak | 4,700, rising from 800 to 9,600 | 35% |
+
+Three nodes now coordinate it, where five did. It still fails ([U240](bugs/U240.md)).
+
+## What follows for the target
+
+No larger cluster ran. Twelve nodes miss the p99 on these machines, three do too, and the drop fails, so 75 would answer nothing more. The two runs took 38 core-hours.
+
+Computed: 4,200 ops/s for each core leave 238 µs for an operation, and the nodes used 81 to 91 with rows in memory. So 75 nodes of 16 cores have the CPU time for 5 million operations a second.
+At 66 µs they would peak at 18 million. Nothing here shows a p99 of 10 ms, or either figure with 2 TB on a node.
