@@ -63,6 +63,7 @@ versions are measured against it.
 - [What stands between an event loop and RocksDB](row-store.md)
 - [Schema changes, DROP and TRUNCATE](schema-changes.md)
 - [Runs on separate machines](separate-machines.md)
+- [Adding machines to 0.7.0](scaling-of-0.7.0.md)
 - [Bounding the memory of reads](read-memory.md)
 - [Scans that cost their own table](table-scans.md)
 - [Reclaiming expired rows](reclamation.md)

@@ -69,7 +69,7 @@ which gave their whole runs a p99 of 0.3 to 2 s. No request of these runs failed
 | Alone | 14,800 | 1.3% |
 | Beside the main job at 40% of its peak | 4,700, rising from 800 to 9,600 | 35% |
 
-Three nodes now coordinate it, where five did. It still fails ([U240](bugs/U240.md)).
+Three nodes now coordinate it, where five did. It still fails ([U240](bugs/U240-drop-on-a-busy-cluster.md)).
 
 ## What follows for the target
 

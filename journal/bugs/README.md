@@ -20,6 +20,7 @@ work on 0.7.0. A bug with several cases has several verdicts. The bug's own file
 | [K13](K13-burst-of-large-rows.md) | insufficient |
 | [K11](K11-stuck-transaction.md) | impossible; failed |
 | [K9](K9-burst-of-trades.md), [K10](K10-overload-outlasts-load.md) | insufficient |
+| [U240](U240-drop-on-a-busy-cluster.md) | insufficient |
 | [U129](U129-preferred-coordinator-fails.md) | impossible without an ID |
 | [U147](U147-trades-over-long-round-trips.md) | not tried |
 | [K16](K16-saturated-cpus.md), [K20](K20-cold-coordinator-fails-a-test.md) | insufficient |
