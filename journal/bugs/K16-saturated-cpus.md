@@ -95,3 +95,8 @@ Both builds saturated the 3 cores in the last 10 s of the join. That showed no s
 
 A chain still has a transaction of each node, and each takes two messages. A cold node delays every chain that it coordinates. `SlowClusterScenarioTest` has a test for each, which is expected to fail.
 Left to try: the warm-up for joiners alone, and merging the queues of a group at once instead of token by token.
+
+## In 0.7.0
+
+On 3 cores that nothing else used, the four scenarios passed three of three runs with no request unserved, after [the window for conflicts](../conflict-window.md). One run at `9fa440ff`, before it, had none either.
+The tests that are expected to fail still do.

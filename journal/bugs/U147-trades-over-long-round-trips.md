@@ -4,4 +4,8 @@
 
 **Symptom.** Through one coordinator, the median was 0.96 to 1.14 s in three runs, and 109 to 320 of about 2,400 trades got `Overloaded`, with the reason `contention` in the two runs whose metrics were read. Through all three, the median was 304 ms, with no error. No answer was wrong.
 
-**Open.** The likely cause is the coordinator's queue of conflicting transactions, in which each waits a round trip for the one before it. Whether the credits of flow control changed this is unknown: the only earlier run had two coordinators, and no error.
+**Cause.** Four commands that waited for others on their tokens stopped all further ones, and each waited for a round trip.
+
+**Fix.** [Conflicting commands start](../conflict-window.md), in a window that grows with the round trip. In one run of each build, the median fell from 1,124 to 308 ms, and the errors from 271 to 0.
+
+**Test.** `CommandWindowScenarioTest.conflictsOnALongLinkDelayNoOtherCommand`.

@@ -1,6 +1,6 @@
 # U152: `verify` fails its availability check on busy CPUs
 
-**Open; a regression is not excluded.** A tester (a model) who wrote none of the code ran `bin/rondo verify --scenario S --seed 7001` at `a6f4945a`, on four CPUs of a machine with a load average of 35 to 73.
+**Open for `index-ring`.** A tester (a model) who wrote none of the code ran `bin/rondo verify --scenario S --seed 7001` at `a6f4945a`, on four CPUs of a machine with a load average of 35 to 73.
 
 | Scenario | Unserved, of the requests with a majority |
 |---|---|
@@ -10,4 +10,18 @@
 | `rejoin` | 419 of 10,516 |
 
 `expiry`, `archive`, `archive-mixed`, `snapshot`, `trade`, `mixed` and `index` had none. No run had a wrong answer.
-`ledger` had none at `971c737b`, with seed 1 and 200 steps a second. Credits and preferred coordinators came later, so compare `163f212f` with `4c1fdc50` on idle CPUs.
+`ledger` had none at `971c737b`, with seed 1 and 200 steps a second.
+
+## On CPUs that nothing else used
+
+`ledger`, `drop` and `rejoin` left no request unserved at `9fa440ff`, before any change, so other processes had caused their failures. `163f212f` was not run for comparison.
+`index-ring` failed, and did so without a fault too. Its causes were [U180](U180-claims-of-a-unique-value-starve.md), [U181](U181-index-holds-form-a-convoy.md), and two in [the batches](../conflict-window.md#smaller-causes).
+
+| Build, on 4 CPUs | Unserved in each run, of about 15,000 |
+|---|---|
+| `9fa440ff` | 12,094 |
+| With U180 and U181 fixed | 3,536 |
+| With the changes of the batches | 678; 1,096 |
+
+That is still above the 1% allowed. The [timeline](../scripts/unserved-timeline.py) has mostly lookups and claims that reach the driver's timeout. They take several transactions each, of about 300 ms while the CPUs are saturated.
+One warm node then coordinates nearly all groups, on one thread. Not tried: spreading the groups of a cold voter over both others, and sharing the former rows of a value among queries.
