@@ -31,6 +31,7 @@ versions are measured against it.
 - [One admission controller](admission.md)
 - [One queue in the cluster for contended tokens](preferred-coordinators.md)
 - [Credits from replicas](credits.md)
+- [Conflicts among single commands](conflict-window.md)
 - [Connections to nodes that share no range](peer-connections.md)
 - [One request pipeline with one deadline](request-pipeline.md)
 - [Admission of conflicting transactions](contention.md)

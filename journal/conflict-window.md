@@ -53,6 +53,11 @@ That uses the existing invalidation, so voting is unchanged. Failures in six see
 
 The middle column had a shorter warm-up. Yielding at the first dependency was worse in every load. On round trips of 300 ms it failed trades that would have committed, so a command yields only if it has the time.
 
+## Bursts and cold nodes
+
+Twelve nodes of the small profile on 4 CPUs got four bursts of 2,000 trades among 200 players. In the first, on cold nodes, **259** succeeded. The other three succeeded whole, with 0, 3 and 0 recoveries.
+Thirty such nodes counted 4 refusals, 15 timeouts and 10 `Unavailable` from their start through a preload of 20,000 players and 2 s of trades. That is one run, and the older build was not run beside it. A higher `minCredit` remains untried.
+
 ## Smaller causes
 
 Neither was measured alone.

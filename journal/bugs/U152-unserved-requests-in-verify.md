@@ -14,7 +14,7 @@
 
 ## On CPUs that nothing else used
 
-`ledger`, `drop` and `rejoin` left no request unserved at `9fa440ff`, before any change, so other processes had caused their failures. `163f212f` was not run for comparison.
+`ledger`, `drop` and `rejoin` left no request unserved at `9fa440ff`, before any change, so other processes presumably caused their failures. `163f212f` was not run for comparison.
 `index-ring` failed, and did so without a fault too. Its causes were [U180](U180-claims-of-a-unique-value-starve.md), [U181](U181-index-holds-form-a-convoy.md), and two in [the batches](../conflict-window.md#smaller-causes).
 
 | Build, on 4 CPUs | Unserved in each run, of about 15,000 |
