@@ -51,7 +51,7 @@ final class BatchBuilder {
                 && (requests.size() == readOnlyCount || request.command.isReadOnly() || !request.hasLimitedRead());
     }
 
-    long estimateMicros() {
+    private long estimateMicros() {
         return (long) (requests.size() * microsPerCommand)
                 + readOnlyCount * MICROS_PER_SNAPSHOT
                 + tokens.size() * MICROS_PER_TOKEN;

@@ -40,9 +40,6 @@ final class CommandQueue implements ProposalListener {
     /** The same for batches that share only the home token. Each waits for the slowest replica sets, but not for those of the others. */
     private static final int MAX_PIPELINE_DEPTH = 8;
 
-    /** A batch beyond {@link #MAX_IN_FLIGHT} follows the last one after this multiple of its processor time, so only on an idle loop. */
-    private static final int PIPELINE_SPACING_FACTOR = 2;
-
     enum Kind {
         /** The single-token commands of {@link #token}. */
         SINGLE_TOKEN,
@@ -78,7 +75,7 @@ final class CommandQueue implements ProposalListener {
     /** Whether most waiting commands have proved to share other tokens with the transactions in flight. */
     private boolean isPipelineBlocked;
 
-    private long nextPipelinedMicros;
+    private int pipelineDepth = MAX_IN_FLIGHT;
     private boolean isFlushScheduled;
 
     CommandQueue(Batcher batcher, long token, Kind kind) {
@@ -111,6 +108,8 @@ final class CommandQueue implements ProposalListener {
             long durationMicros =
                     batcher.scheduler.getNowMicros() - inFlight.getLast().startMicros();
             batcher.conflicts.onExecutedAlone(outcome.tokens(), durationMicros - waitMicros, waitMicros);
+        } else if (kind == Kind.CONTENDED_GROUP) {
+            adjustPipelineDepth(batch, waitMicros);
         }
         finishTransaction(batch, true);
     }
@@ -152,9 +151,21 @@ final class CommandQueue implements ProposalListener {
         finishTransaction(batch, false);
     }
 
+    /** Overlapping hides the time of the votes. A batch that waits longer than that after them shows that the chain is the limit. */
+    private void adjustPipelineDepth(List<Request> batch, long waitMicros) {
+        for (Proposed proposed : inFlight) {
+            if (proposed.batch() == batch) {
+                long voteMicros = batcher.scheduler.getNowMicros() - proposed.startMicros() - waitMicros;
+                pipelineDepth = Math.clamp(
+                        pipelineDepth + (waitMicros < voteMicros ? 1 : -1), MAX_IN_FLIGHT, MAX_PIPELINE_DEPTH);
+            }
+        }
+    }
+
     private void finishTransaction(List<Request> batch, boolean isExecuted) {
         hasExecutedLast = isExecuted;
         isPipelineBlocked = false;
+        pipelineDepth = isExecuted ? pipelineDepth : MAX_IN_FLIGHT;
         inFlight.removeIf(proposed -> proposed.batch() == batch);
         scheduleFlush();
     }
@@ -207,10 +218,7 @@ final class CommandQueue implements ProposalListener {
                 batcher.removeQueue(token, this);
             }
         } else if (!timer.isScheduled()) {
-            long delayMicros = isPipelined() && nowMicros < nextPipelinedMicros
-                    ? nextPipelinedMicros - nowMicros
-                    : batcher.settings.limits().longWaitMicros();
-            timer = batcher.scheduler.schedule(delayMicros, this::scheduleFlush);
+            timer = batcher.scheduler.schedule(batcher.settings.limits().longWaitMicros(), this::scheduleFlush);
         }
     }
 
@@ -220,8 +228,6 @@ final class CommandQueue implements ProposalListener {
             tokens = batch.getTokens();
             long[] contendedTokens = batcher.contendedTokens.selectContended(tokens.toLongArray());
             sharesOnlyHomeToken = contendedTokens.length == 1 && contendedTokens[0] == token;
-            nextPipelinedMicros = nowMicros + PIPELINE_SPACING_FACTOR * batch.estimateMicros();
-            timer.cancel();
         }
         inFlight.add(new Proposed(batch.getRequests(), tokens, nowMicros));
         batcher.coordinator.propose(batch.getRequests(), this);
@@ -232,10 +238,8 @@ final class CommandQueue implements ProposalListener {
         if (inFlight.isEmpty()) {
             return true;
         }
-        boolean hasRoom = isPipelined()
-                ? inFlight.size()
-                        < (batcher.scheduler.getNowMicros() < nextPipelinedMicros ? MAX_IN_FLIGHT : MAX_PIPELINE_DEPTH)
-                : inFlight.size() < MAX_IN_FLIGHT && !isWaitLong();
+        boolean hasRoom =
+                isPipelined() ? inFlight.size() < pipelineDepth : inFlight.size() < MAX_IN_FLIGHT && !isWaitLong();
         return hasRoom && isWorthSecondTransaction();
     }
 

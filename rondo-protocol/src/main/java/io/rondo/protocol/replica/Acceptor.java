@@ -170,7 +170,7 @@ public final class Acceptor {
         if (entry != null
                 && definition != null
                 && definition.hasAnchor()
-                && stalls.waitsForStalledTxn(entry.getTokenState(), request)) {
+                && stalls.waitsForStalledTxn(entry.getTokenState(), definition, request)) {
             refuseBlocked(sender, request.id(), entry.getTokenState());
         }
     }
@@ -291,7 +291,8 @@ public final class Acceptor {
         }
         boolean isMultiToken = request.tokens().length > 1;
         TokenState tokenState = isMultiToken || range.hasExceptions() ? state.findToken(token) : null;
-        if (tokenState != null && (tokenState.isBlocked() || (isMultiToken && stalls.isStalled(tokenState)))) {
+        if (tokenState != null
+                && (tokenState.isBlocked() || (isMultiToken && stalls.isStalled(tokenState, request.definition())))) {
             observer.countEvent(Event.VOTE_BLOCKED);
             stalls.resolveBlocker(token);
             refuseBlocked(sender, id, tokenState);

@@ -49,7 +49,7 @@ public final class StallDetector {
     /** Whether a new transaction on {@code token} would wait for one that may be stuck. */
     public boolean isBlocked(long token, boolean isMultiToken) {
         TokenState tokenState = findCurrentToken(token);
-        return tokenState != null && (tokenState.isBlocked() || (isMultiToken && isStalled(tokenState)));
+        return tokenState != null && (tokenState.isBlocked() || (isMultiToken && isStalled(tokenState, null)));
     }
 
     /** The length of the chain on {@code token} that a barrier has passed, and that a new transaction could only extend. */
@@ -67,18 +67,21 @@ public final class StallDetector {
         }
     }
 
-    /** Whether {@code token} has applied nothing for long, while a multi-token transaction was pending. */
-    boolean isStalled(TokenState token) {
+    /**
+     * Whether {@code token} has applied nothing for long, while a transaction was pending that may need another range than {@code successor}.
+     * The batches of a drop need only their anchor, so they stall neither that token nor each other.
+     */
+    boolean isStalled(TokenState token, @Nullable Definition successor) {
         long stallMicros = scheduler.getNowMicros() - token.getLastAdvanceMicros();
         return stallMicros >= settings.limits().minStallMicros()
                 && token.getRange().isCurrent()
-                && findOldestMultiTokenTxn(token) != null
+                && hasForeignTxn(token, successor)
                 && stallMicros >= STALL_IN_TIMEOUTS * getTimeoutMicros(token);
     }
 
     /** Whether {@code token} is stalled, and {@code read} waits for a transaction that the replicas of {@code token} cannot decide alone. */
-    boolean waitsForStalledTxn(TokenState token, ReadRows read) {
-        return isStalled(token)
+    boolean waitsForStalledTxn(TokenState token, Definition definition, ReadRows read) {
+        return isStalled(token, definition)
                 && read.dependencies().pending().stream()
                         .anyMatch(id -> needsOtherRange(id, token)
                                 && state.isBlocking(
@@ -112,6 +115,21 @@ public final class StallDetector {
     /** The time after which a stall on {@code token} is worth examining again. */
     long getTimeoutMicros(TokenState token) {
         return roundTrips.getTimeoutMicros(ring.getShards(token.getRange().getIndex()));
+    }
+
+    private static boolean hasForeignTxn(TokenState token, @Nullable Definition successor) {
+        long anchorToken = successor != null && successor.hasAnchor() ? successor.getAnchorToken() : token.getToken();
+        for (TokenEntry entry = token.getFirstPending(); entry != null; entry = entry.getNextPending()) {
+            Definition definition = entry.getTxn().getDefinition();
+            if (definition != null
+                    && definition.tokens().length > 1
+                    && !(definition.hasAnchor()
+                            && (definition.getAnchorToken() == anchorToken
+                                    || definition.getAnchorToken() == token.getToken()))) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private static @Nullable TxnId findOldestMultiTokenTxn(TokenState token) {

@@ -6,6 +6,7 @@ import static io.rondo.simulator.scenario.Scenario.TOKEN_A;
 import static io.rondo.simulator.scenario.Scenario.TOKEN_B;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rondo.protocol.Settings;
 import io.rondo.protocol.host.Event;
 import io.rondo.protocol.message.Accept;
 import io.rondo.protocol.message.Vote;
@@ -89,6 +90,29 @@ class AnchorScenarioTest {
 
         scenario.awaitSuccess(scenario.append(2, TOKEN_A, TOKEN_A + BUYER_COUNT));
         scenario.finish();
+    }
+
+    /** Node 2 replicates the drop's row, and node 7 learns of the slow purchase only from the votes. */
+    @ParameterizedTest
+    @ValueSource(ints = {2, 7})
+    void slowPurchaseGetsNoOtherOfItsDropRefused(int nodeId) {
+        Scenario production = new Scenario(7, NodeSet.of(1, 2, 3), NodeSet.of(4, 5, 6), Settings.createDefault());
+        for (int index = 1; index <= 20; index++) {
+            production.awaitSuccess(production.append(index % 2 == 0 ? 1 : nodeId, TOKEN_A, TOKEN_B + index));
+        }
+        long heldCount = production.getEventCount(Event.REQUEST_HELD);
+        Interception outcomes = production.block(Packets.ofType(Accept.class));
+        production.append(1, TOKEN_A, TOKEN_B);
+        production.runFor(150 * MILLISECOND);
+        assertThat(outcomes.hasPackets()).isTrue();
+        Operation purchase = production.append(nodeId, TOKEN_A, TOKEN_B);
+        production.runFor(5 * MILLISECOND);
+        outcomes.release();
+
+        production.awaitSuccess(purchase);
+        assertThat(production.getEventCount(Event.VOTE_BLOCKED)).isZero();
+        assertThat(production.getEventCount(Event.REQUEST_HELD)).isEqualTo(heldCount);
+        production.finish();
     }
 
     @Test

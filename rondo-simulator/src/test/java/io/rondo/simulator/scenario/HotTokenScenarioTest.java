@@ -10,6 +10,7 @@ import static io.rondo.simulator.scenario.Scenario.TOKEN_A2;
 import static io.rondo.simulator.scenario.Scenario.TOKEN_B;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rondo.protocol.Settings;
 import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.host.Event;
 import io.rondo.protocol.message.Accepted;
@@ -109,19 +110,21 @@ class HotTokenScenarioTest {
     /** With two batches in flight, the last purchases would wait for longer than their deadline. Some buyers buy twice. */
     @Test
     void dropOverlapsTheBatchesThatWaitForSlowBuyers() {
-        scenario.getNetwork()
+        Scenario production = new Scenario(6, NodeSet.of(1, 2, 3), NodeSet.of(4, 5, 6), Settings.createDefault());
+        production
+                .getNetwork()
                 .addRule((packet, delivery) ->
-                        scenario.getNetwork().delay(sentBy(4, 5, 6).test(packet) ? 400 * MILLISECOND : 0, delivery));
+                        production.getNetwork().delay(sentBy(4, 5, 6).test(packet) ? 400 * MILLISECOND : 0, delivery));
         for (int index = 0; index < 20; index++) {
-            scenario.awaitAnswer(scenario.append(1, TOKEN_A, TOKEN_B - 1));
+            production.awaitAnswer(production.append(1, TOKEN_A, TOKEN_B - 1));
         }
         List<Operation> purchases = new ArrayList<>();
-        for (int index = 0; index < 6_000; index++) {
-            purchases.add(scenario.append(1, TOKEN_A, TOKEN_B + (index % 100 == 99 ? index - 300 : index)));
-            scenario.runFor(MILLISECOND / 5);
+        for (int index = 0; index < 16_000; index++) {
+            purchases.add(production.append(1, TOKEN_A, TOKEN_B + (index % 100 == 99 ? index - 300 : index)));
+            production.runFor(MILLISECOND / 10);
         }
 
-        purchases.forEach(scenario::awaitSuccess);
+        purchases.forEach(production::awaitSuccess);
     }
 
     @Test
