@@ -44,7 +44,7 @@ A [script](scripts/feed-under-truncations.py) replays the feed of a table with a
 ## The tail of the delay
 
 The guess above, that start-up caused it, was wrong. The delay was 3.7 s, with spikes to 5.9 s from [lost barriers](bugs/X195-barrier-sent-only-to-initiator.md). With 300 trades a second on three shared CPUs, the p99 was 5.6, 5.6 and 5.8 s before
-the fix, and 4.1 and 3.8 s after it. The median stayed at 3.5 s.
+the fix, and 4.1, 3.8 and 4.0 s after it. The median stayed at 3.5 s.
 
 ## Pacing the log
 
@@ -59,6 +59,9 @@ archive in memory. Each figure is one run of 12 s; steal time was 0 to 7%.
 | CPU time that the log adds | 7; 5; 6% | 5; 9; 6% |
 
 **No gain is established, and the log misses both goals.** A feed adds at most 3% of CPU time. The loops are three quarters busy at this rate, so any further CPU time probably lengthens their queues, in bursts or not.
+
+A profile of one node showed two avoidable costs. Merges decoded the block of a hot range again for each small range in it; large extents now get their own blocks, and the merge thread fell from 1,315 samples to 524. Journal reads repeated
+their read-around requests, which fell from 306 samples to 55. These are single runs on shared CPUs, and the table above precedes both changes.
 
 ## What remains
 

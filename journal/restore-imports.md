@@ -28,6 +28,8 @@ After these runs, base copies got 12 threads instead of 4, and the drain 8 reque
 On an idle machine, three nodes with eight cores each, 1.9 GB in 64 ranges and default settings, in one run: base copies took 2.0 to 2.7 s on each node (220 to 290 MB/s), and the
 whole restore command 7.3 s (260 MB/s on each node). More nodes were not run.
 
+A restore of 478 MB took 8.7 CPU seconds on each of three nodes, and 5.5 to 6.3 on each of six, with their warm-up. All shared three CPUs, so the durations of 12 and 15 s show no scaling.
+
 ## Interrupted restores
 
 [`scripts/interrupt-restores.py`](scripts/interrupt-restores.py) ran 20 seeds, each a cluster restore and a table restore of 38 MB into three or four nodes. It killed the command, a node or everything 105 times, and the command resumed 77 times.
