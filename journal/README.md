@@ -43,6 +43,7 @@ versions are measured against it.
 - [Checking client histories](history-checking.md)
 - [CPU per operation, and the tail below saturation](hot-path.md)
 - [Hot tokens](hot-tokens.md)
+- [The chain of a hot row](hot-rows.md): earlier outcomes, one coordinator for a drop, and its pipeline
 - [Anchors](anchors.md)
 - [The survey after a reboot](reboot-survey.md)
 - [The independent check](independent-check.md)

@@ -26,7 +26,7 @@ The host took 27 to 50% of the CPU time in the runs marked *.
 | `purchase`, 5,000 clients | 27,300; 24,600; 21,800* | 16,200; 14,100*; 10,500* |
 | `trade:900` | 28,500; 29,100; 14,500* | 26,800; 25,600; 11,600* |
 
-A batch of 67 purchases held the row for 4.1 ms instead of 2.5. Batches have since grown with their queue, which should reduce that cost. It was not measured again.
+A batch of 67 purchases held the row for 4.1 ms instead of 2.5. Batches have since grown with their queue, which should reduce that cost. With [one coordinator for a drop](hot-rows.md#purchases), six nodes reached the rate of 0.5.0.
 
 **Two drops.** Shared buyers put the purchases of two drops into one batch, which has one anchor. The outage of that row's range then blocked the other row in 4 of 6 simulated schedules.
 A batch now takes no command that needs another anchor.
