@@ -110,5 +110,6 @@ versions are measured against it.
 - [Restores by ingestion](restore-imports.md)
 - [Unmerged work](unmerged-work.md)
 - [The engine inside a node](engine-in-a-node.md)
+- [The main job's CPU time and tail, a last pass](main-job-cpu.md)
 - [Hot tokens in a saturated cluster](saturated-tokens.md): variants compared inside one cluster, and what the history still costs
 - [One budget for background work](background-budget.md), and experiments at light load
