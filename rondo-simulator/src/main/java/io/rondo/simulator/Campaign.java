@@ -60,6 +60,10 @@ public final class Campaign {
                         mode.hasArchive() || !(event instanceof ArchiveEvent || ARCHIVE_EVENTS.contains(event)))
                 .filter(event -> mode.hasRingChanges() || !(event instanceof RingEvent || MOVE_EVENTS.contains(event)))
                 .forEach(event -> eventCounts.put(event.name(), 0L));
+        if (mode.hasCql()) {
+            // No table of that workload has a change feed.
+            eventCounts.remove(ArchiveEvent.CHANGE_PUBLISHED.name());
+        }
         if (mode.hasCql() && mode.hasRingChanges()) {
             eventCounts.put(Failure.CLOCK_UNSETTLED.name(), 0L);
         }

@@ -12,6 +12,7 @@ import java.util.List;
  * @param challengedState the {@link Finding#state} at which the driver was asked to retry the write, or {@link Finding#NO_STATE}.
  *     While it lasts, nothing has overtaken the retry.
  * @param challengedFingerprint a second exact fingerprint that copies of the write can have, or {@link WriteIdentity#NO_FINGERPRINT}
+ * @param arrivalMicros the cluster time at which the write arrived, or 0. A delay before it causes no {@link Suspicion#LATE_AND_OVERTAKEN}.
  * @param hasClockTimestamp whether the driver timestamp is known to come from the client's clock, and not from the application
  * @param readsDeletedRows whether the command also reads the rows that it deletes
  * @param countsWinners whether the coordinator needs {@link Finding.ConditionFailed#isOnlyWinner}
@@ -21,18 +22,19 @@ public record Waiver(
         List<CoordinatorId> clearedCoordinators,
         int challengedState,
         long challengedFingerprint,
+        long arrivalMicros,
         boolean hasClockTimestamp,
         boolean readsDeletedRows,
         boolean countsWinners) {
     /** The write always runs, and is only recorded. */
     public static final Waiver COMPLETE =
-            new Waiver(Suspicion.ALL, List.of(), Finding.NO_STATE, WriteIdentity.NO_FINGERPRINT, false, false, false);
+            new Waiver(Suspicion.ALL, List.of(), Finding.NO_STATE, WriteIdentity.NO_FINGERPRINT, 0, false, false, false);
 
     private static final int CLOCK_TIMESTAMP_FLAG = 1;
     private static final int DELETED_ROWS_FLAG = 2;
     private static final int WINNERS_FLAG = 4;
 
-    /** Set if the three fields that only a repeated write needs follow. */
+    /** Set if the four fields that only a repeated write needs follow. */
     private static final int EVIDENCE_FLAG = 8;
 
     static Waiver read(ByteReader reader) {
@@ -43,6 +45,7 @@ public record Waiver(
                 hasEvidence ? reader.readList(input -> CoordinatorId.decode(input.readVarlong())) : List.of(),
                 hasEvidence ? reader.readVarint() : Finding.NO_STATE,
                 hasEvidence ? reader.readVarlong() : WriteIdentity.NO_FINGERPRINT,
+                hasEvidence ? reader.readVarlong() : 0,
                 (flags & CLOCK_TIMESTAMP_FLAG) != 0,
                 (flags & DELETED_ROWS_FLAG) != 0,
                 (flags & WINNERS_FLAG) != 0);
@@ -51,7 +54,8 @@ public record Waiver(
     void write(ByteWriter writer) {
         boolean hasEvidence = !clearedCoordinators.isEmpty()
                 || challengedState != Finding.NO_STATE
-                || challengedFingerprint != WriteIdentity.NO_FINGERPRINT;
+                || challengedFingerprint != WriteIdentity.NO_FINGERPRINT
+ || arrivalMicros != 0;
         writer.writeByte((hasClockTimestamp ? CLOCK_TIMESTAMP_FLAG : 0)
                         | (readsDeletedRows ? DELETED_ROWS_FLAG : 0)
                         | (countsWinners ? WINNERS_FLAG : 0)
@@ -60,7 +64,7 @@ public record Waiver(
         if (hasEvidence) {
             writer.writeList(clearedCoordinators, (output, coordinator) -> output.writeVarint(coordinator.encode()))
                     .writeVarint(challengedState)
-                    .writeVarint(challengedFingerprint);
+                    .writeVarint(challengedFingerprint).writeVarint(arrivalMicros);
         }
     }
 }

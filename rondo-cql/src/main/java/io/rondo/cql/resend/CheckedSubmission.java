@@ -58,6 +58,10 @@ final class CheckedSubmission implements Callback<byte[]> {
     private List<CoordinatorId> clearedCoordinators = List.of();
     private boolean readsDeletedRows;
     private int recheckCount;
+
+    /** Whether only the delay since its arrival makes the write late, because that in transit rests on the client's clock. */
+    private boolean ignoresTransitDelay;
+
     private EarlyWinnerQueries.@Nullable Replies earlyReplies;
 
     /** Whether the application has sent equal writes at once. Some response is then always pending, so no witness is asked. */
@@ -123,13 +127,13 @@ final class CheckedSubmission implements Callback<byte[]> {
         }
         boolean isLastAttempt = retry.challengeCount()
                 >= (frame.getAgeMicros() <= MAX_PROMPT_MICROS ? MAX_CHALLENGE_COUNT : MAX_DELAYED_CHALLENGE_COUNT);
+        ignoresTransitDelay = isLastAttempt;
         return waivers
                 | (frame.needsResponseCheck() ? Suspicion.NONE : RESPONSE_SUSPICIONS)
                 | FORGOTTEN.getMask()
                 | DUPLICATE.getMaskIf(write.updatesCounter() && retry.wasDuplicate())
                 | (retry.isPlausible() ? CUMULATIVE.getMask() | LATE.getMask() : Suspicion.NONE)
-                | OVERTAKEN.getMaskIf(isLastAttempt || (retry.isPlausible() && !canChallengeAgain()))
-                | LATE_AND_OVERTAKEN.getMaskIf(isLastAttempt);
+                | OVERTAKEN.getMaskIf(isLastAttempt || (retry.isPlausible() && !canChallengeAgain()));
     }
 
     /** Whether the write is a batch that may be speculative, and that its driver would retry even if it has abandoned it. */
@@ -156,6 +160,7 @@ final class CheckedSubmission implements Callback<byte[]> {
                 clearedCoordinators,
                 frame.retry == null ? Finding.NO_STATE : frame.retry.challengedState(),
                 frame.getChallengedFingerprint(),
+                ignoresTransitDelay ? frame.getArrivalClusterMicros() : 0,
                 frame.hasClockTimestamp(),
                 readsDeletedRows,
                 earlyReplies != null);
@@ -305,8 +310,8 @@ final class CheckedSubmission implements Callback<byte[]> {
         } else if ((suspicions & ~RESPONSE_SUSPICIONS) == SUPERSEDED.getMask()) {
             resolveSupersededBatch();
         } else if ((suspicions & ~RESPONSE_SUSPICIONS) != Suspicion.NONE) {
-            if (frame.isRetriedIfAbandoned() || !frame.tryChallenge(finding)) {
-                submitUnlessStalled();
+            if (frame.isRetriedIfAbandoned() || (ignoresTransitDelay && !frame.hasWaitedLong()) || !frame.tryChallenge(finding)) {
+                submitUnlessLate(suspicions);
             }
         } else {
             clearedCoordinators = Stream.concat(clearedCoordinators.stream(), witnesses.stream())
@@ -341,11 +346,14 @@ final class CheckedSubmission implements Callback<byte[]> {
     }
 
     /** No further challenge is possible. An error would fail writes that merely compete for a row. */
-    private void submitUnlessStalled() {
-        if (frame.isStalled()) {
+    private void submitUnlessLate(int suspicions) {
+        boolean isLate = LATE_AND_OVERTAKEN.isIn(suspicions);
+        if (frame.isStalled() || (isLate && frame.hasWaitedLong())) {
             frame.refuse("it was delayed, an equal write has run, and its rows have changed since");
         } else {
-            waivedSuspicions |= OVERTAKEN.isIn(waivedSuspicions) ? LATE_AND_OVERTAKEN.getMask() : OVERTAKEN.getMask();
+            // A write that is late although it has not waited has a timestamp ahead of this node's clock.
+            waivedSuspicions |= OVERTAKEN.getMask() | LATE_AND_OVERTAKEN.getMaskIf(isLate && ignoresTransitDelay);
+            ignoresTransitDelay |= isLate;
             submitCommand();
         }
     }

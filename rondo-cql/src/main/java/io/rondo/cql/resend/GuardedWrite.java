@@ -309,6 +309,15 @@ public final class GuardedWrite {
                 : RetryPermits.End.EXPIRY;
     }
 
+    /** Whether the write is late by the time that it has spent in this node alone. */
+    boolean hasWaitedLong() {
+        return getNowMicros() - arrivalMicros > WriteHistory.LATE_MICROS;
+    }
+
+    long getArrivalClusterMicros() {
+        return guard.clock.getClusterMicros() - (getNowMicros() - arrivalMicros);
+    }
+
     long getAgeMicros() {
         return arrivalDelayMicros + getNowMicros() - arrivalMicros;
     }

@@ -711,6 +711,41 @@ class ResentWriteTest {
     }
 
     @Test
+    void retryThatHasWaitedInTheNodeUndoesNothing() throws Exception {
+        connectDriver(JAVA);
+        long startMicros = cluster.clusterMicros.getAsLong();
+        cluster.clusterMicros = () -> startMicros + cluster.monotonicOffsetMicros.get();
+        // As on a connection with four outstanding challenges, no write can get UNPREPARED.
+        prepareStatement(stalled, SET_A);
+        byte[] id = prepareStatement(stalled, SET_A);
+        applyPreparedWrite(healthy, SET_A, startMicros);
+        overwriteAsOtherClient();
+        long sentMicros = keepConnectionBusyForASecond();
+        assertThat(stalled.call(new Execute(id, createOptions(sentMicros + 30)))).isInstanceOf(ReadTimeout.class);
+        applyWrite("UPDATE ks.t SET v = 'c' WHERE k = 1", sentMicros + 20);
+        Runnable delivery = sendWithoutResult(stalled, new Execute(id, createOptions(sentMicros + 40)));
+        // Meanwhile the driver completes the request with the first response.
+        keepConnectionBusyForASecond();
+        try (RawClient other = openConnection(2, JAVA, "other")) {
+            assertThat(send(other, "UPDATE ks.t SET v = 'd' WHERE k = 1", 1)).isInstanceOf(Result.class);
+        }
+
+        delivery.run();
+
+        stalled.receive();
+        assertThat(readValues()).containsExactly("d");
+    }
+
+    /** Returns the cluster time at its end. */
+    private long keepConnectionBusyForASecond() throws IOException {
+        for (int index = 0; index < 20; index++) {
+            cluster.monotonicOffsetMicros.addAndGet(50_000);
+            stalled.query("SELECT v FROM ks.t WHERE k = 2");
+        }
+        return cluster.clusterMicros.getAsLong();
+    }
+
+    @Test
     void retryOfAWriteThatWasPreparedTwiceNeverGetsUnprepared() throws IOException {
         connectDriver(JAVA);
         prepareStatement(stalled, SET_A);
