@@ -7,7 +7,7 @@ An argument *holds* if two executions give a node the same inputs and need diffe
 |---|---|
 | W13: gocql's retry policies | Holds. gocql acknowledges no response and stamps each retry anew, so a retry equals a new write. |
 | W2, W76, W221: speculative copies and their retries | Holds for the listed cases: a response that was sent but not yet handled looks like one that was handled. The limits of 10 and 250 ms, and of four retries, are choices between these wrong answers and errors for valid writes. |
-| The claim that the list was complete | **Failed.** Longer [campaigns](long-campaigns.md) found five more cases that a node can tell apart: W205, W207, W208, W209 and W211. They are fixed, except for parts of W207 and W209. After that, 15,000 seeds found no further wrong answer. The rules are heuristics, so others may exist. |
+| The claim that the list was complete | **Failed.** Longer [campaigns](long-campaigns.md) found five more cases that a node can tell apart: W205, W207, W208, W209 and W211. They are fixed, except for parts of W207 and W209. After that, 15,000 seeds found no further wrong answer, but a run on real nodes found [W223](bugs/W223-retry-waits-in-the-node.md), which is fixed too. The rules are heuristics, so others may exist. |
 | [W92](bugs/W92-speculative-append-applies-twice.md) | Had no argument. It now has one, by the checking model, which nobody else has read. |
 | W54, W84: speculative `TRUNCATE` and schema changes | Holds for a node, which gets no sign that the driver has finished. **Failed** for clients: a plug-in can keep the driver from sending copies. Those of Java and Go now do. Python and Node.js keep a copy's timestamp, so a node recognizes it. |
 | [U69](bugs/U69-speculative-truncate-fails.md) | Had no diagnosis. Its usual cause is fixed, and the rest is a safe refusal. |

@@ -81,7 +81,8 @@ final class ChangeCheck {
                 | Suspicion.CUMULATIVE.getMaskIf(hasGeneratedKey || !write.isIdempotent())
                 | Suspicion.LATE.getMaskIf(isLate())
                 | Suspicion.OVERTAKEN.getMaskIf(isOvertaken)
-                | Suspicion.LATE_AND_OVERTAKEN.getMaskIf(isOvertaken && isLate() && nowMicros - waiver.arrivalMicros() > WriteHistory.LATE_MICROS)
+                | Suspicion.LATE_AND_OVERTAKEN.getMaskIf(
+                        isOvertaken && isLate() && nowMicros - waiver.arrivalMicros() > WriteHistory.LATE_MICROS)
                 | Suspicion.SUPERSEDED.getMaskIf(isOvertaken && (isSuperseded() || hasChangedInFlight(equalWrite)));
     }
 

@@ -27,8 +27,8 @@ public record Waiver(
         boolean readsDeletedRows,
         boolean countsWinners) {
     /** The write always runs, and is only recorded. */
-    public static final Waiver COMPLETE =
-            new Waiver(Suspicion.ALL, List.of(), Finding.NO_STATE, WriteIdentity.NO_FINGERPRINT, 0, false, false, false);
+    public static final Waiver COMPLETE = new Waiver(
+            Suspicion.ALL, List.of(), Finding.NO_STATE, WriteIdentity.NO_FINGERPRINT, 0, false, false, false);
 
     private static final int CLOCK_TIMESTAMP_FLAG = 1;
     private static final int DELETED_ROWS_FLAG = 2;
@@ -55,7 +55,7 @@ public record Waiver(
         boolean hasEvidence = !clearedCoordinators.isEmpty()
                 || challengedState != Finding.NO_STATE
                 || challengedFingerprint != WriteIdentity.NO_FINGERPRINT
- || arrivalMicros != 0;
+                || arrivalMicros != 0;
         writer.writeByte((hasClockTimestamp ? CLOCK_TIMESTAMP_FLAG : 0)
                         | (readsDeletedRows ? DELETED_ROWS_FLAG : 0)
                         | (countsWinners ? WINNERS_FLAG : 0)
@@ -64,7 +64,8 @@ public record Waiver(
         if (hasEvidence) {
             writer.writeList(clearedCoordinators, (output, coordinator) -> output.writeVarint(coordinator.encode()))
                     .writeVarint(challengedState)
-                    .writeVarint(challengedFingerprint).writeVarint(arrivalMicros);
+                    .writeVarint(challengedFingerprint)
+                    .writeVarint(arrivalMicros);
         }
     }
 }

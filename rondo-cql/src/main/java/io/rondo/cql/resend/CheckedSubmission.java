@@ -310,7 +310,9 @@ final class CheckedSubmission implements Callback<byte[]> {
         } else if ((suspicions & ~RESPONSE_SUSPICIONS) == SUPERSEDED.getMask()) {
             resolveSupersededBatch();
         } else if ((suspicions & ~RESPONSE_SUSPICIONS) != Suspicion.NONE) {
-            if (frame.isRetriedIfAbandoned() || (ignoresTransitDelay && !frame.hasWaitedLong()) || !frame.tryChallenge(finding)) {
+            if (frame.isRetriedIfAbandoned()
+                    || (ignoresTransitDelay && !frame.hasWaitedLong())
+                    || !frame.tryChallenge(finding)) {
                 submitUnlessLate(suspicions);
             }
         } else {

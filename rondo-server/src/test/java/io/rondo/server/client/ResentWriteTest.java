@@ -721,7 +721,8 @@ class ResentWriteTest {
         applyPreparedWrite(healthy, SET_A, startMicros);
         overwriteAsOtherClient();
         long sentMicros = keepConnectionBusyForASecond();
-        assertThat(stalled.call(new Execute(id, createOptions(sentMicros + 30)))).isInstanceOf(ReadTimeout.class);
+        assertThat(stalled.call(new Execute(id, createOptions(sentMicros + 30))))
+                .isInstanceOf(ReadTimeout.class);
         applyWrite("UPDATE ks.t SET v = 'c' WHERE k = 1", sentMicros + 20);
         Runnable delivery = sendWithoutResult(stalled, new Execute(id, createOptions(sentMicros + 40)));
         // Meanwhile the driver completes the request with the first response.
