@@ -39,7 +39,7 @@ public final class WriteHistory {
     /** From the end of the chunk. */
     private static final int MARKS_OFFSET = 2 * MILLIS_LENGTH + 1;
 
-    /** The row cache overwrites a value of equal length in place, and otherwise copies all rows of the token. */
+    /** The row cache copies all rows of the token when a value outgrows its block, so a head grows in steps. */
     private static final int PADDING_LENGTH = 84;
 
     private static final byte[] EMPTY_HEAD = new byte[PADDING_LENGTH];
