@@ -77,3 +77,8 @@ No larger cluster ran. Twelve nodes miss the p99 on these machines, three do too
 
 Computed: 4,200 ops/s for each core leave 238 µs for an operation, and the nodes used 81 to 91 with rows in memory. So 75 nodes of 16 cores have the CPU time for 5 million operations a second.
 At 66 µs they would peak at 18 million. Nothing here shows a p99 of 10 ms, or either figure with 2 TB on a node.
+
+## Third run
+
+The second run's drop had a defect that local nodes then showed too: [slow batches refused each other](hot-rows.md). Does the drop succeed without it? And does the later start of
+immediate refusals remove the errors after a power loss? The same twelve nodes, and only those two events.
