@@ -113,15 +113,17 @@ final class FeatureReport {
         NavigableMap<Long, String> downNodes = Report.readEvents(outputDirectory.resolve("down.log"), originMicros, "0");
         Predicate<Call> hasMajority = call -> downNodes.subMap(downNodes.floorKey(call.startMicros()), true, call.endMicros(), true).values().stream()
                 .mapToInt(digits -> digits.chars().map(digit -> 1 << digit - '0').sum()).allMatch(mask -> call.replicaMasks().stream().allMatch(replicas -> Integer.bitCount(replicas & ~mask) >= 2));
-        System.out.println("First calls whose partitions had a majority: count, failures, 99th percentile, failures of purchases, and the most frequent error");
+        NavigableMap<Long, String> feedDelays = Report.readEvents(outputDirectory.resolve("feed-delay.log"), originMicros, "0");
+        System.out.println("First calls whose partitions had a majority: count, failures, 99th percentile, failures of purchases, the longest delay of the feed, and the most frequent error");
         calls.stream().collect(Collectors.toMap(Call::request, call -> call, (first, _) -> first)).values().stream().filter(hasMajority)
                 .collect(Collectors.groupingBy(call -> faults.floorKey(call.startMicros()), TreeMap::new, Collectors.toList())).forEach((micros, group) -> {
                     List<Call> failures = group.stream().filter(call -> call.answer().outcome().compareTo(Call.Outcome.APPLIED) >= 0).toList();
                     long[] latencies = group.stream().mapToLong(call -> call.endMicros() - call.startMicros()).sorted().toArray();
                     String error = failures.stream().collect(Collectors.groupingBy(call -> call.answer().error().replaceAll("com\\.datastax[a-z.]*|[0-9a-f]*[0-9][0-9a-f]*", ""), Collectors.counting()))
                             .entrySet().stream().max(Map.Entry.comparingByValue()).map(entry -> entry.getValue() + " x " + entry.getKey()).orElse("");
-                    System.out.printf("%5.1f s %-34.34s %6d %5d %5d ms %4d/%-5d %.130s%n", (micros - originMicros) / 1e6, faults.get(micros), group.size(), failures.size(), latencies[latencies.length * 99 / 100] / 1000,
-                            countPurchases(failures), countPurchases(group), error);
+                    int delaySeconds = feedDelays.subMap(micros, Objects.requireNonNullElse(faults.higherKey(micros), FeedChecker.NEVER)).values().stream().mapToInt(Integer::parseInt).max().orElse(0);
+                    System.out.printf("%5.1f s %-34.34s %6d %5d %5d ms %4d/%-5d %3d s %.130s%n", (micros - originMicros) / 1e6, faults.get(micros), group.size(), failures.size(), latencies[latencies.length * 99 / 100] / 1000,
+                            countPurchases(failures), countPurchases(group), delaySeconds, error);
                 });
     }
 

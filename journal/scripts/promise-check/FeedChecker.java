@@ -57,7 +57,9 @@ final class FeedChecker {
     FeedChecker(List<Call> calls, List<Commit> feed, List<Dump> dumps, LongPredicate hasWrongDate) {
         this.hasWrongDate = hasWrongDate;
         calls.forEach(this::checkCall);
-        requests = calls.stream().filter(call -> call.operation().hasFeed()).collect(Collectors.groupingBy(Call::request)).values().stream()
+        Set<Long> committedRequests = feed.stream().map(Commit::getRequest).collect(Collectors.toSet());
+        requests = calls.stream().filter(call -> call.operation().hasFeed()).map(call -> weakenSpeculativeError(call, committedRequests))
+                .collect(Collectors.groupingBy(Call::request)).values().stream()
                 .map(this::mergeCalls).sorted(Comparator.comparingLong(Call::endMicros)).toList();
         IntStream.range(0, requests.size()).forEach(vertex -> vertices.put(requests.get(vertex).request(), vertex));
         edges = Checker.createRealTimeEdges(requests.stream().mapToLong(Call::startMicros).toArray(), requests.stream().mapToLong(Call::endMicros).toArray());
@@ -83,6 +85,15 @@ final class FeedChecker {
                 default -> {}
             }
         }
+    }
+
+    /** Without a request ID, an error describes only one of the speculative copies. */
+    private Call weakenSpeculativeError(Call call, Set<Long> committedRequests) {
+        if (call.driver() != Call.Driver.JAVA_SPECULATIVE || call.answer().outcome() != Call.Outcome.DUPLICATE || !committedRequests.contains(call.request())) {
+            return call;
+        }
+        statistics.merge("copies that applied although another was refused as a duplicate", 1L, Long::sum);
+        return call.withAnswer(Call.Answer.ofOutcome(Call.Outcome.UNKNOWN));
     }
 
     /** A request takes effect after the start of its first call, and before its first final answer. */
