@@ -119,12 +119,16 @@ A model that wrote none of these compared them with `c3314bcd`.
 | `Residues` excused W92, U69, and a CAS that is marked as idempotent. | See [the campaigns](long-campaigns.md). | W92 and the CAS are justified. U69's allowance hid an avoidable error, and is **tightened**. |
 | `CommandWindowScenarioTest` expects 16 proposals, not 4. | Read | Stricter: the initial credit alone met the old count. |
 
+The model that wrote that table changed some tests itself, after [failed seeds](long-campaigns.md). The tester of the [independent check](independent-check.md), another model, read those changes and ran none.
+
+| Change | Verdict |
+|---|---|
+| `HistoryChecker` lets a read-only command execute twice. | Justified. One execution must still explain the result and real time, and a write still fails at its second. |
+| `ClockCheck` waits until the journal is below its limit. | Justified: that refusal does not depend on clocks, and the assertion is the same. |
+| `Residues` excuses a lost CAS of gocql even if the node saw the connection close. | **Weaker**, within the documented case of a CAS that is marked as idempotent. |
+| Two tests expect `ReadTimeout` in place of `WriteTimeout` (U69), and one opens its pooled connection earlier (W207). | Justified: the copies still do not run, and a connection that is opened later has its own new test. |
+
 ## Changes of 0.7.0 that still need an independent check
 
 - `ArchiveIT` damages every base copy of a range. It failed once when it damaged one; that a second copy existed is inferred from the code.
 - `NativeProtocolTest` tolerates timeouts for mutated frames, and the test of concurrent password changes accepts two errors.
-- The model that wrote the last table made these changes itself, after [failed seeds](long-campaigns.md):
-  - `HistoryChecker` lets a read-only command execute twice, if one execution explains its result.
-  - `ClockCheck` waits until the journal is below its limit.
-  - `Residues` excuses a lost CAS of gocql even if the node saw the connection close.
-  - Two tests expect `ReadTimeout` in place of `WriteTimeout` (U69), and one opens its pooled connection earlier (W207).
