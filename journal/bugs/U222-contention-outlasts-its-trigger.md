@@ -1,0 +1,9 @@
+# U222: contended writes keep failing after the overload that started it
+
+- **Found by** a tester (a model), in the [independent check](../independent-check.md) of 0.7.0: in all four runs with joins before the last fixes.
+- **Trigger.** Five nodes and their clients share four CPUs, at a load that the nodes had served. A join or a restart saturates the CPUs. The clients then resend each failed request, about 1,500 a second in all.
+- **Symptom.** Most contended transactions fail for one to seven minutes, also while all nodes are up. No wrong answer came of it.
+  In the worst run, at `c0c4815c`, one purchase got a result in 50 s, most single-partition requests failed too, the join finished 3 of 66 moves in two minutes, and the archive's lag reached 424 s.
+- **Cause.** Not established. Each node kept about 94,000 transactions in memory, also through a restart of all. Once the clients stopped, each started over 30,000 recoveries, and the backlog, the ring change and the archive finished in 20 s.
+  So undecided transactions probably accumulate faster than they are recovered.
+- **Status.** Open. `scripts/promise-check/run` with the schedule `ring` shows it, and no test does.
