@@ -71,14 +71,31 @@ which gave their whole runs a p99 of 0.3 to 2 s. No request of these runs failed
 
 Three nodes now coordinate it, where five did. It still fails ([U240](bugs/U240-drop-on-a-busy-cluster.md)).
 
-## What follows for the target
-
-No larger cluster ran. Twelve nodes miss the p99 on these machines, three do too, and the drop fails, so 75 would answer nothing more. The two runs took 38 core-hours.
-
-Computed: 4,200 ops/s for each core leave 238 µs for an operation, and the nodes used 81 to 91 with rows in memory. So 75 nodes of 16 cores have the CPU time for 5 million operations a second.
-At 66 µs they would peak at 18 million. Nothing here shows a p99 of 10 ms, or either figure with 2 TB on a node.
-
 ## Third run
 
 The second run's drop had a defect that local nodes then showed too: [slow batches refused each other](hot-rows.md). Does the drop succeed without it? And does the later start of
 immediate refusals remove the errors after a power loss? The same twelve nodes, and only those two events.
+
+The package of `6847471f`. Steal time was 3 to 24%. The peak was 408,000 ops/s, on faster machines than the second run's. Each figure is one run.
+
+| Drop of 5,000 buyers on 12 nodes | Purchases a second | Errors | p99 (ms) |
+|---|---|---|---|
+| Alone | 21,600 | none | 342 |
+| Beside the main job at 2,500 ops/s for each core | 10,000 | 0.5%, all `Overloaded` | 1,099 |
+
+The main job had no error beside it. Its CAS p99 was 98 to 158 ms, and 1,025 at the generator that also ran the drop and fell behind.
+
+| Power loss at 2,500 ops/s for each core | Stock driver: CAS p99 of a second (ms) | Its errors |
+|---|---|---|
+| Before | 26 to 62 | 0 |
+| While the node is down | 34 to 96 | 157 at the onset, on its connections |
+| From 6 to 15 s after its restart | 45 to 565 | 217 timeouts |
+
+No request got `Overloaded`. `rondo-client` had no error, and its slowest CAS took 819 ms. The return of a node is now the worse event.
+
+## What follows for the target
+
+No larger cluster ran. Twelve nodes miss the p99 on these machines, three do too, and the drop still has errors, so the target's 75 would miss it as well. The three runs took 47 core-hours.
+
+Computed: 4,200 ops/s for each core leave 238 µs for an operation, and the nodes used 81 to 91 with rows in memory. So 75 nodes of 16 cores have the CPU time for 5 million operations a second.
+At 66 µs they would peak at 18 million. Nothing here shows a p99 of 10 ms, or either figure with 2 TB on a node.
