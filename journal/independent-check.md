@@ -1,5 +1,98 @@
 # The independent check
 
+## The check of 0.7.0
+
+A model that wrote none of the product extended `scripts/promise-check`. One command, `check-all`, runs two schedules on real nodes with the archive on:
+
+| Schedule | Nodes | Faults |
+|---|---|---|
+| `upgrade` | 3 | A rolling upgrade from 0.6.0 under loss, a pause, skew, a partition and SIGKILL of all nodes. The new features start seconds after the last node. Then partitions, a broken link, disks delayed by up to 3 s, clocks off by 300 ms to a year, delay, loss and SIGKILL. |
+| `crashes_and_ring` | 3 to 5 | SIGKILL and pauses of one and two nodes, a crash beside a slow disk, a wiped disk, and a reboot of all. Then two joins, a drop while a quarter of the ranges have no majority, a decommission beside a restart, and SIGKILL of all. |
+
+Two recorders offer 1,000 requests a second each, beside resends, leases and repeated writes. Nodes and clients share four CPUs, which that load and each restart saturate. The first recorder is that of [0.5.0](#the-sixth-check-of-050).
+The second uses six clients: the Java driver at its defaults, with speculation, with its own request IDs and with the plug-in, and the Python driver with and without the plug-in. Their reconnection delay is at most 1 s.
+
+Its checker takes the change feed as a claim about the order of the writes. It replays them in a model of each statement, so a wrong feed and a wrong answer both fail.
+
+### Promises and their checks
+
+| Promise | Check |
+|---|---|
+| P1, P2, P4; mixed plain and conditional writes, with and without IDs | Registers are linearizable, also during the upgrade. Every acknowledged write is in the feed and in the final scan. |
+| P3; a request applies once; the three outcomes of a plug-in; definite errors | All results and statuses of an ID agree with each other and with the feed. Nothing refused or aborted is in it. |
+| Copies of a write without an ID undo nothing, and new equal writes run | No request changes a row twice. The only owner of a row repeats equal writes and locks through changing drivers, and always reads its last value. |
+| P5; moving ranges | A coordinator without a majority gives no result. Failures with a majority are tabulated for each fault, with no threshold. |
+| Transactions and `SELECT … IN` are atomic and strictly serializable, also when forwarded | The graph of version and real-time dependencies has no cycle. A third of the requests go to 12 players, and four drops take all purchases. |
+| Expressions, `ELSE IF`, `ELSE`, `LET … LIMIT 1`, computed keys, `RETURNING`, `CHECK` | Each result and each written row equals the model's. Each failure is the model's answer at a position that real time allows. |
+| Unique indexes, lookups, an index build under load | No two rows ever share a value, and a refused value was taken. Each lookup is a snapshot in that graph. Lookups equal the scan at the end and after each restore. |
+| A cell lasts for its TTL and never returns | Cells with a TTL overwrite permanent, short-lived and long-lived ones in 16 MiB of storage memory, so compactions run throughout. Their neighbours must stay. |
+| The feed has every applied request and no other, in order | Each `before` is the previous `after`, and a request's events are adjacent. A follower during the faults prints what a later reader does, and so do two shards from a time. |
+| A restore holds exactly the requests before its time | A cluster and two tables are restored to random times. They equal the feed's prefix, conserve coins and items, and match the clients' clocks within 50 ms, unless the clocks of all zones were wrong. |
+
+Not checked: `rondo migrate`, Node.js, gocql, `rondo-client`, TLS and roles, S3, retention and gaps of the archive, cursor files, request IDs and TTLs after a restore, `ALTER`, `DROP` and `TRUNCATE`,
+constraints and unique indexes that are added to existing rows, paging, corrupt disks, power loss, and more than five nodes.
+
+### Runs
+
+Each run was made once. Calls are those of both recorders. The schedules with joins use only the C1 compiler, except the first. The machine was busy with other work.
+
+| Commit | Schedule | Calls | Result |
+|---|---|---|---|
+| **`54f88115`, the run that counts** | `upgrade` | 827,501 | Passed. Of the first calls with a majority, 0.5% failed. |
+| **`54f88115`** | `crashes_and_ring` | 1,368,832 | **Failed**: five speculative batches without an ID applied twice (finding 1). Without their edges the graph has no cycle, and nothing else was violated. 1.3% failed. |
+| `54f88115`, on seven CPUs | `ring` | 559,874 | Passed. 0.5% failed. |
+| `9fa440ff`, earlier, for comparison | `ring` | 1,003,566 | Failed: U220, and U222 for three minutes. 8.8% failed. |
+| `626d97e3` | no fault | 180,702 | No violation |
+| `ea6220ee` | `upgrade` | 966,884 | Failed: U220. The other reports were the checker's errors 1 and 2 below. |
+| `ea6220ee` | `ring` | 1,286,963 | Failed: U220, W221 once, and U222 for two minutes |
+| `568e04d4` | `crashes`, at twice the rate | 1,534,885 | Failed: U220, and the checker's error 3 |
+| `1c1d07e1` | `upgrade` | 930,754 | Failed: U220, and the checker's error 4 |
+| `1c1d07e1` | `crashes_and_ring` | 1,823,985 | Failed: U220, and U222 for four minutes, in which the decommission exceeded its 150 s |
+| `6cec285b` | `ring` | 959,618 | Failed: U220, W223, U222 twice for about a minute, and the checker's error 5 |
+| `c0c4815c` | `upgrade` | 946,515 | Passed |
+| `c0c4815c` | `crashes_and_ring` | | Failed: U222 for seven minutes, in which the join exceeded its 150 s. It was stopped to examine the nodes, and its record was not checked. |
+
+The counted run took 16.5 minutes, which misses the goal of 15. No run lost an acknowledged write, and every wrong answer came from a speculative write without an ID.
+
+**The checkers detect anomalies.** `FeatureMutations` planted 25 and `Mutations` 18 in the record of `c0c4815c`, and each violated the expected rule. The schedule `rollback`, which really loses writes, gave 6,907 violations.
+
+**The checker's errors**, all corrected by its author and reviewed by nobody else:
+
+1. It required right commit times while the clocks of all three zones were wrong, which the fault model excludes. Such periods are now exempt, and the follower's events are compared without their times. Elsewhere the tolerance fell from 150 to 50 ms, and commit times may step back by 10 ms.
+2. It lost the record of a write when the Java plug-in's status query threw `IllegalStateException`, as it does on a node of 0.6.0.
+3. It took a row for unchanged after a refusal, although it had itself resent the write.
+4. It took the unique violation of one speculative copy as final. By the manual, an error describes only its own attempt. The other copy applied afterwards up to twice in a run, which is now counted.
+5. It expected `last` to mark the same event in a shard as in the whole feed.
+
+Before the counted run, one restart of an old node and one SIGKILL of all nodes were removed to save time. Both had passed, and other steps repeat them. The load was never reduced.
+
+### Findings
+
+1. **Speculative writes without a request ID can apply twice**, around other clients' writes. In the counted run, 5 of 1,684 such batches did. Three repeated before their acknowledgement, which fits [W221](bugs/W221-speculative-write-applies-twice.md).
+   Two repeated 48 and 131 ms after it, within the 250 ms that the fix of [W223](bugs/W223-retry-waits-in-the-node.md) tolerates. Their paths were not traced. Both cases are open.
+2. **The feed stopped for good at a false gap** ([U220](bugs/U220-false-gap-in-the-feed.md)). Fixed, and it did not recur in four checked runs.
+3. **Contended writes can keep failing after an overload** ([U222](bugs/U222-contention-outlasts-its-trigger.md)). Open. In the counted run, up to 12% of the calls and 45% of the purchases failed after restarts, but every ring change finished.
+4. **Other failures with a majority.** Most are refusals by a sick node that the call named as its coordinator. Others are calls in flight at a kill or pause, and timeouts for 10 to 20 s after a restart.
+   From 3 s after two of five nodes were killed, 0 of 1,044 purchases with live ranges failed, and 1 of 1,040 on seven CPUs. With two nodes paused instead, 11 of 191 failed there.
+5. **The feed, and so the latest restorable time, fell up to 15 s behind** around the failure of one node, against a target of 10 s. Without a fault it was 3 to 5 s.
+6. A node logs "The archive has a gap" as an error for holes that a late upload then closes. That happened four times in the last run of `c0c4815c`.
+
+### Promises that are weaker than in 0.5.0
+
+These come from comparing the manuals. The five promises of the requirements have the same text.
+
+| Promise of 0.5.0 | Now |
+|---|---|
+| After `ABORTED`, nothing of the request is ever seen. | Not if another role asks that may modify none of its tables ([K14](bugs/K14-abort-by-another-role.md)). |
+| A resend returns the first result, also after an upgrade. | An ID of a release before 0.6.0 can get an error in its place. |
+| One dead or slow replica costs a commit no timeout. | Contended transactions without an ID time out if their preferred coordinator fails, also through healthy nodes ([U129](bugs/U129-preferred-coordinator-fails.md)). |
+| A valid write succeeds when there is no fault. | One without an ID that repeats a recent write can get a timeout, and needs a policy that retries `ReadTimeout`. |
+| A write on any number of partitions usually takes one round trip. | The purchases of a drop take a second, and forwarding adds one more. |
+| The sweep frees the space of expired data. | Garbage below a quarter of a file can stay until new writes reach it. |
+| A backup makes writes wait for at most 250 ms. | Up to a second, if its command stalls. |
+
+Two new promises are narrower than the requirements. A restore loses at most 10 s only while every range has a majority and the store is up. And a restore's `--time` and the feed's `commit_time` are wrong while the clocks of all zones are.
+
 ## The check of 0.6.0
 
 A model that wrote none of the code extended an earlier tester's recorders and checkers, which are not in this repository. Four nodes of 0.5.0 are upgraded under load and faults. Then follow 150 s of faults, drawn from kills, restarts,

@@ -6,4 +6,5 @@
   In the worst run, at `c0c4815c`, one purchase got a result in 50 s, most single-partition requests failed too, the join finished 3 of 66 moves in two minutes, and the archive's lag reached 424 s.
 - **Cause.** Not established. Each node kept about 94,000 transactions in memory, also through a restart of all. Once the clients stopped, each started over 30,000 recoveries, and the backlog, the ring change and the archive finished in 20 s.
   So undecided transactions probably accumulate faster than they are recovered.
+- **Comparison.** In one run each, 8.8% of the first calls failed at `9fa440ff`, 1.3% in a longer schedule at `54f88115`, and 0.5% there on seven CPUs. No change was made for this bug.
 - **Status.** Open. `scripts/promise-check/run` with the schedule `ring` shows it, and no test does.

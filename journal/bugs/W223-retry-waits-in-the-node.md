@@ -6,4 +6,4 @@
 - **Fix.** Such a write carries its time of arrival, and only the delay before that is ignored. If it is overtaken and has waited 250 ms in the node, it gets `WriteTimeout`.
 - **Cost.** Under such waits, repeated writes without an ID that merely compete for a row can get that error too.
 - **Test.** `ResentWriteTest.retryThatHasWaitedInTheNodeUndoesNothing`.
-- **What remains.** A delay in transit counts only if the connection was silent.
+- **What remains.** A delay in transit counts only if the connection was silent. And a shorter wait is tolerated: after the fix, the [independent check](../independent-check.md) saw two batches apply again 48 and 131 ms after their acknowledgement.
