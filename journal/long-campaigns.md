@@ -26,6 +26,13 @@ A model that wrote none of that ran them at full length again, on the idle time 
 | | `--archive --ring-changes`; `--feature migration` | 1,500 each | 0 |
 | `c0166ccf` | `--feature indexes` | 1,200 | 0 |
 | With the fix of W212 | `--clock-steps --cql` | 2,000 | 0 |
+| `6cec285b` | none; nine other combinations | 30,000; 400 to 4,000 each | 0 |
+| `54f88115`, as many as time allowed | none | 75,000 | 0 |
+| | `--ring-changes` | 4,000 | 0 |
+| | `--ring-changes --cql`; `--archive` | 2,000 each | 0 |
+| | `--drivers` | 3,000 | 0 |
+| | `--archive --ring-changes`; `--clock-steps --cql` | 500 each | 0 |
+| | `--feature indexes`; `--feature migration` | 300 each | 0 |
 
 | Failed seeds | Cause |
 |---|---|
@@ -44,10 +51,12 @@ The three fixes of checkers were replayed on the failing commit with the schedul
 
 ## Planted bugs
 
-All 128 were detected: 124 at `9fa440ff` or `568e04d4`, and the four of indexes and migration at the latter. No patch was stale.
+At `9fa440ff` or `568e04d4`, 127 of 128 were detected, and no patch was stale. **`commit-majority-quorum-path` is not detected.** It first seemed to be, but that failure was the simulated operator's own exception.
+It survives the short scenarios, 800 plain seeds, and at `54f88115` 1,500 seeds with ring changes. The 4,000 plain seeds of `mutations/run` were not completed for it. It needs a scenario.
+At `54f88115`, 126 were detected again; `resend-lost-response-trusted` did not finish in time.
 `mutations/run` starts with 4,000 seeds of every campaign on the unmodified sources, which takes hours. So [another script](scripts/detect-planted-bug) compiled only the patched files, and stopped at the first failure. The median was 18 s.
 
-Scenarios and unit tests detect 97, and campaigns of the length that CI runs 28. The other three need longer campaigns:
+Scenarios and unit tests detect 97, and campaigns of the length that CI runs 27. The other three need longer campaigns:
 
 | Planted bug | First failing seed | CI runs |
 |---|---|---|
@@ -63,6 +72,8 @@ These ran on four cores, two or three at a time.
 |---|---|---|
 | The testers' resend scenarios | `9fa440ff` | 347 correct, 34 documented cases, no failure |
 | | `568e04d4` | 348 correct, 33 documented cases, no failure |
+| | `eb09dc47` | 348 correct, 32 documented cases, **1 failed**: one of 320 writes of two Python sessions got `WriteTimeout`. That fits U61, but this script does not record the timestamps. |
+| `driver-tests/run scenarios` | `6cec285b` | 349 correct, 32 documented cases, no failure |
 | `driver-tests/run scenarios --plugins` | `9fa440ff` | 413 of 413 correct |
 | The testers' 88 other scripts of earlier bugs | `9fa440ff` | 74 pass, 6 show an open bug, and 8 could not run |
 

@@ -117,6 +117,7 @@ A model that wrote none of these compared them with `c3314bcd`.
 | `RequestIdTest` counts a horizon for each range, `RequestRetentionIT` forces a compaction, `ScrubScenarioTest` blocks `FilteredScrub`, and `CheckedDatabase` hides expired rows. | Read | Justified: they follow the product, with the same assertions. |
 | `EngineBudgetTest` | | Unchanged |
 | `Residues` excused W92, U69, and a CAS that is marked as idempotent. | See [the campaigns](long-campaigns.md). | W92 and the CAS are justified. U69's allowance hid an avoidable error, and is **tightened**. |
+| `HotTokenScenarioTest` runs its slow buyers with production settings, after it failed. | Read | Justified: a shorter deadline and twice the rate. The old barrier interval was below its own delay of votes. |
 | `CommandWindowScenarioTest` expects 16 proposals, not 4. | Read | Stricter: the initial credit alone met the old count. |
 
 The model that wrote that table changed some tests itself, after [failed seeds](long-campaigns.md). The tester of the [independent check](independent-check.md), another model, read those changes and ran none.
