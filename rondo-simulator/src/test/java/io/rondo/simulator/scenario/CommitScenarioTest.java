@@ -60,6 +60,23 @@ class CommitScenarioTest {
         scenario.finish();
     }
 
+    /** A recovery that hears from one of the two other voters and both dead replicas would see no majority of yes votes. */
+    @Test
+    void threeOfFiveVotesNeedASecondRound() {
+        NodeSet replicas = NodeSet.of(1, 2, 3, 4, 5);
+        Scenario fiveReplicas = new Scenario(5, replicas, replicas);
+        fiveReplicas.crash(5);
+        fiveReplicas.awaitSuccess(fiveReplicas.append(1, TOKEN_A));
+        assertThat(fiveReplicas.getEventCount(Event.COMMIT_QUORUM)).isEqualTo(1);
+
+        fiveReplicas.crash(4);
+        Interception secondRounds = fiveReplicas.observe(ofType(Accept.class));
+        fiveReplicas.awaitSuccess(fiveReplicas.append(1, TOKEN_A));
+        assertThat(fiveReplicas.getEventCount(Event.COMMIT_QUORUM)).isEqualTo(1);
+        assertThat(secondRounds.getPayloads()).isNotEmpty();
+        fiveReplicas.finish();
+    }
+
     @Test
     void concurrentProposalsOfAllReplicasCommitUnanimously() {
         List<Interception> proposals = new ArrayList<>();
