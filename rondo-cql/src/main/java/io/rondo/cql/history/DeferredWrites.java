@@ -1,7 +1,6 @@
 package io.rondo.cql.history;
 
 import io.rondo.cql.CqlException;
-import io.rondo.cql.command.ForwardingWorkspace;
 import io.rondo.cql.row.Cell;
 import io.rondo.cql.row.StoredRow;
 import io.rondo.protocol.api.Workspace;

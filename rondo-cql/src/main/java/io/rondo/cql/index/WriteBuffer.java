@@ -1,7 +1,7 @@
 package io.rondo.cql.index;
 
-import io.rondo.cql.command.ForwardingWorkspace;
 import io.rondo.cql.command.IntervalUnion;
+import io.rondo.cql.history.ForwardingWorkspace;
 import io.rondo.protocol.api.Workspace;
 import io.rondo.protocol.row.Change;
 import io.rondo.protocol.row.Keys;

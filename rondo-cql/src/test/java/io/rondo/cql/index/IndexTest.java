@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rondo.cql.CqlException;
-import io.rondo.cql.command.ForwardingWorkspace;
 import io.rondo.cql.command.WriteCommand;
+import io.rondo.cql.history.ForwardingWorkspace;
 import io.rondo.cql.schema.Table;
 import io.rondo.cql.select.EntrySweep;
 import io.rondo.cql.system.MemoryExecution;

@@ -1,4 +1,4 @@
-package io.rondo.cql.command;
+package io.rondo.cql.history;
 
 import io.rondo.protocol.api.Workspace;
 import io.rondo.protocol.ring.ClockGaps;
