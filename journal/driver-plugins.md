@@ -43,4 +43,4 @@ Acknowledging outcomes, so that nodes need not keep them, can use another payloa
 | Stock | 345 | 36 | 0 |
 | With the plug-ins | 413 | 0 | 0 |
 
-The [costs](../docs/performance.md#plug-ins) are in the manual. A node also parses each unprepared write with literals again if it has an ID, because its fingerprint is that of the literal text. That cost was not measured.
+The [costs](figures-of-0.5.0.md#plug-ins) were measured. A node also parses each unprepared write with literals again if it has an ID, because its fingerprint is that of the literal text. That cost was not measured.

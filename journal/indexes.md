@@ -74,5 +74,5 @@ At 6 million rows, the row store's reads were 9% of a profile, `BackfillCommand.
 `verify --scenario index-ring` on three shared cores passed with `--seconds 20 --rate 60`. With `--seconds 30 --rate 200` it gave no wrong answer, but failed AVAILABILITY (3,170 of 9,104 requests).
 The median latency was 1.3 s before the first fault, which suggests CPU saturation; that was not confirmed on more cores.
 
-[Performance](../docs/performance.md#indexes) has the figures. On a table without an index, the four statements of `StatementAllocationTest` allocated 1,479, 3,270, 4,590 and 5,048 bytes
+[Another entry](figures-of-0.5.0.md#indexes) has the figures. On a table without an index, the four statements of `StatementAllocationTest` allocated 1,479, 3,270, 4,590 and 5,048 bytes
 before this change, and 1,480, 3,211, 4,657 and 4,995 after it, which is within their noise.

@@ -52,8 +52,8 @@ The three fixes of checkers were replayed on the failing commit with the schedul
 ## Planted bugs
 
 At `9fa440ff` or `568e04d4`, 127 of 128 were detected, and no patch was stale. **`commit-majority-quorum-path` is not detected.** It first seemed to be, but that failure was the simulated operator's own exception.
-It survives the short scenarios, 800 plain seeds, and at `54f88115` 1,500 seeds with ring changes. The 4,000 plain seeds of `mutations/run` were not completed for it. It needs a scenario.
-At `54f88115`, 126 were detected again; `resend-lost-response-trusted` did not finish in time.
+It survives the short scenarios, 800 plain seeds, and at `54f88115` 1,500 seeds with ring changes. The 4,000 plain seeds of `mutations/run` were not completed for it. `threeOfFiveVotesNeedASecondRound` was added for it, and detects it.
+At `54f88115`, 126 were detected again; `resend-lost-response-trusted` did not finish in time. A later run with 600 seeds of the drivers' campaign did not detect it; four cases of `ResentWriteTest` do.
 `mutations/run` starts with 4,000 seeds of every campaign on the unmodified sources, which takes hours. So [another script](scripts/detect-planted-bug) compiled only the patched files, and stopped at the first failure. The median was 18 s.
 
 Scenarios and unit tests detect 97, and campaigns of the length that CI runs 27. The other three need longer campaigns:
@@ -88,3 +88,10 @@ The six are W13, U61, K2, K11, K17 and K19. The eight passed at `568e04d4` with 
 | X17 | A write of 16 MB timed out during the setup, beside two other clusters. | None. The cause of the timeout was not examined. |
 
 The two scripts of W2 first failed because the Node.js recipe's package file is gone, and passed with the driver installed separately.
+
+## Fault runs and the model
+
+`verify --scenario all` ran with seeds 1 to 3 at `f808fb29`, each seed on four cores. Campaigns used the idle time of the same cores. 104 of 108 runs passed, and none had a wrong answer.
+The four failures are in [U152](bugs/U152-unserved-requests-in-verify.md#three-seeds-of-every-scenario).
+
+The model's scripted counterexamples pass, and so do 1,000,000 random schedules of `three`. The model is unchanged, so it does not show the new stall rule of [overlapping batches](hot-rows.md) or the fix of U206; only the simulator runs those.

@@ -25,3 +25,15 @@
 
 That is still above the 1% allowed. The [timeline](../scripts/unserved-timeline.py) has mostly lookups and claims that reach the driver's timeout. They take several transactions each, of about 300 ms while the CPUs are saturated.
 One warm node then coordinates nearly all groups, on one thread. Not tried: spreading the groups of a cold voter over both others, and sharing the former rows of a value among queries.
+
+## Three seeds of every scenario
+
+At `f808fb29`, on four CPUs:
+
+| Scenario and seed | Unserved, of the requests with a majority |
+|---|---|
+| `index` 2 | 67 of 3,547 |
+| `index-ring` 1; 2 | 525 of 14,205; 4,842 of 12,884 |
+| `address` 1 | 629 of 26,269 |
+
+The first three were not examined. In the last, all six nodes had moved, one to another's former address. Nine seconds later the driver's connections closed, and it sent nothing for about a second. Why they closed is unknown.
