@@ -31,13 +31,19 @@ class ReleaseCompatibilityIT {
     private Path directory;
 
     @ParameterizedTest
-    @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0"})
-    void dataDirectoriesAndBackupGiveTheResultsOfTheirRelease(String version) throws Exception {
+    @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0", "0.7.0"})
+    void storedFormatsGiveTheResultsOfTheirRelease(String version) throws Exception {
         runProcess("tar", "-xzf", ARCHIVES.resolve(version + ".tar.gz").toString());
         try (ServerSocket _ = reserveAddresses()) {
             try {
                 checkDataDirectories(version);
-                checkBackup(version);
+                checkRestore(version, "--directory=" + directory.resolve("backup"));
+                if (version.compareTo("0.7.0") >= 0) {
+                    String location =
+                            "--location=" + directory.resolve("archive").toUri();
+                    checkRestore(version, location);
+                    checkFeedCursor(location);
+                }
             } finally {
                 runClusterCommand("kill", "--all");
             }
@@ -56,7 +62,13 @@ class ReleaseCompatibilityIT {
         }
     }
 
-    private void checkBackup(String version) throws IOException, InterruptedException {
+    private void checkFeedCursor(String location) throws IOException, InterruptedException {
+        assertThat(runRondo("changes", location, "--table=game.items", "--cursor-file=cursor"))
+                .isNotEmpty()
+                .isEqualTo(Files.readAllLines(directory.resolve("changes.expected")));
+    }
+
+    private void checkRestore(String version, String sourceOption) throws IOException, InterruptedException {
         runClusterCommand("wipe", "--all");
         runClusterCommand("start", "--ranges=4");
         TestCluster.runSuccessfully(
@@ -64,7 +76,7 @@ class ReleaseCompatibilityIT {
                 "restore",
                 "--host=" + HOST,
                 "--tls-directory=" + directory.resolve("cluster/tls/admin"),
-                "--directory=" + directory.resolve("backup"));
+                sourceOption);
         checkResults(version, "backup");
     }
 
@@ -90,18 +102,23 @@ class ReleaseCompatibilityIT {
 
     private List<String> runScript(String script) throws IOException, InterruptedException {
         Path file = Files.writeString(directory.resolve("script.cql"), script);
-        return runProcess(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "-XX:TieredStopAtLevel=1",
-                "-Dstdout.encoding=UTF-8",
-                "--class-path=" + System.getProperty("java.class.path"),
-                RondoCommand.class.getName(),
+        return runRondo(
                 "shell",
                 "--host=" + HOST,
                 "--user=root",
                 "--tls-ca=cluster/tls/admin/ca.crt",
                 "--json",
                 "--file=" + file);
+    }
+
+    private List<String> runRondo(String... arguments) throws IOException, InterruptedException {
+        Stream<String> launcher = Stream.of(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-XX:TieredStopAtLevel=1",
+                "-Dstdout.encoding=UTF-8",
+                "--class-path=" + System.getProperty("java.class.path"),
+                RondoCommand.class.getName());
+        return runProcess(Stream.concat(launcher, Stream.of(arguments)).toArray(String[]::new));
     }
 
     /** The data directories name their addresses, so concurrent runs of this test take turns. */
