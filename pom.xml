@@ -4,7 +4,7 @@
 
   <groupId>io.rondo</groupId>
   <artifactId>rondo</artifactId>
-  <version>0.7.0-dev</version>
+  <version>0.8.0-dev</version>
   <packaging>pom</packaging>
   <name>Rondo</name>
   <description>A leaderless wide-column store with one-round-trip compare-and-set.</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.rondo</groupId>
     <artifactId>rondo</artifactId>
-    <version>0.7.0-dev</version>
+    <version>0.8.0-dev</version>
   </parent>
 
   <artifactId>rondo-cli</artifactId>

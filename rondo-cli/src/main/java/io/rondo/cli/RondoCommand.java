@@ -28,7 +28,7 @@ import picocli.CommandLine.ScopeType;
 @Command(
         name = "rondo",
         description = "A leaderless wide-column store with one-round-trip compare-and-set.",
-        version = "rondo 0.7.0-dev",
+        version = "rondo 0.8.0-dev",
         mixinStandardHelpOptions = true,
         showDefaultValues = true,
         scope = ScopeType.INHERIT,

@@ -83,10 +83,10 @@ class BackupIT {
             Files.write(file, original);
         }
         Path futureBackup = Files.createDirectory(backup.resolveSibling("future"));
-        RecordFile.write(futureBackup.resolve("manifest.json"), 6, Map.of());
-        assertRefused(createArguments("restore", target, futureBackup), "has format version 6");
-        assertThatThrownBy(() -> RecordFile.read(backup.resolve("manifest.json"), 4, Map.class))
-                .hasMessageContaining("has format version 5");
+        RecordFile.write(futureBackup.resolve("manifest.json"), 7, Map.of());
+        assertRefused(createArguments("restore", target, futureBackup), "has format version 7");
+        assertThatThrownBy(() -> RecordFile.read(backup.resolve("manifest.json"), 5, Map.class))
+                .hasMessageContaining("has format version 6");
         assertThat(TestCluster.runSuccessfully("admin", "restore", "--verify-only", "--directory", backup.toString()))
                 .contains("Verified");
     }

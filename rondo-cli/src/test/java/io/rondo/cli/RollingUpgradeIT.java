@@ -15,7 +15,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Upgrades a cluster from release 0.6.0 under load, with every check of {@code rondo verify}. */
+/** Upgrades a cluster from release 0.7.0 under load, with every check of {@code rondo verify}. */
 class RollingUpgradeIT {
     private static final int MISSING_HISTORY_EXIT_CODE = 3;
 
@@ -41,7 +41,7 @@ class RollingUpgradeIT {
     }
 
     private void upgradeUnderLoad(String scenario) throws Exception {
-        String launcher = buildPreviousRelease("0.6.0");
+        String launcher = buildPreviousRelease("0.7.0");
         try (TestCluster addresses = new TestCluster(directory)) {
             TestCluster.runSuccessfully(
                     "verify",

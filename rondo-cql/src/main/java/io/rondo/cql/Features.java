@@ -7,13 +7,19 @@ public final class Features {
     private Features() {}
 
     /**
-     * Throws {@code Invalid} unless {@code level} is that of this release.
+     * Throws {@code Invalid} if {@code level} is below release 0.7.0.
      *
      * @param featureName starts the error message, such as "RETURNING"
      */
     public static void checkAvailable(FeatureLevel level, String featureName) {
-        if (!level.supportsRelease07()) {
-            throw CqlException.invalid(featureName + " requires release 0.7.0 on every node, but the feature level is "
+        checkAvailable(level, FeatureLevel.RELEASE_0_7, featureName);
+    }
+
+    /** Throws {@code Invalid} if {@code level} is below {@code release}. */
+    public static void checkAvailable(FeatureLevel level, int release, String featureName) {
+        if (level.release() < release) {
+            throw CqlException.invalid(featureName + " requires release " + FeatureLevel.formatRelease(release)
+                    + " on every node, but the feature level is "
                     + FeatureLevel.formatRelease(level.release()) + "; finish the rolling upgrade first");
         }
     }

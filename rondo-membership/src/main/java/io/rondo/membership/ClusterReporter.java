@@ -12,6 +12,7 @@ import io.rondo.membership.state.Node;
 import io.rondo.membership.state.NodeDescriptor;
 import io.rondo.membership.state.NodeState;
 import io.rondo.membership.state.Plan;
+import io.rondo.protocol.ring.FeatureLevel;
 import io.rondo.protocol.ring.NodeSet;
 import io.rondo.protocol.ring.Ranges;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
@@ -100,8 +101,9 @@ final class ClusterReporter {
                 .map(Node::id)
                 .toList();
         if (!olderNodeIds.isEmpty()) {
-            problems.add("the upgrade is incomplete, so the feature level is 0.6.0: " + olderNodeIds.size()
-                    + " nodes have yet to start with release 0.7.0, among them node " + olderNodeIds.getFirst());
+            problems.add("the upgrade is incomplete, so the feature level is "
+                    + FeatureLevel.formatRelease(state.getFeatureLevel().release()) + ": " + olderNodeIds.size()
+                    + " nodes have yet to start with release 0.8.0, among them node " + olderNodeIds.getFirst());
         }
         if (!clock.isSettled() && !clock.hasLagBound()) {
             problems.add("cluster time is not settled after an outage, so writes with a TTL are refused;"

@@ -41,7 +41,7 @@ class UpgradeTest {
                 state.nextNodeId(),
                 state.nodes(),
                 List.of(),
-                state.topology().withFeatureLevel(FeatureLevel.PREVIOUS),
+                state.topology().withFeatureLevel(FeatureLevel.LEGACY),
                 state.plan()));
         register.compareAndSet(1, Arrays.copyOf(bytes, bytes.length - 4), new Answer<>());
         cluster.events.runFor(30 * SECOND);
@@ -146,6 +146,31 @@ class UpgradeTest {
     }
 
     @Test
+    void secondRiseKeepsTheTimeAndEpochOfTheFirst() {
+        FakeCluster mixed = new FakeCluster(1);
+        mixed.addNodes(2, 2);
+        FakeNode last = mixed.addStoppedNode("z3");
+        last.descriptor = last.descriptor.withRelease(FeatureLevel.RELEASE_0_6);
+        last.start();
+        mixed.initializeAndWait(FakeCluster.PARAMETERS);
+        last.descriptor = last.descriptor.withRelease(FeatureLevel.RELEASE_0_7);
+        last.start();
+        mixed.events.runFor(10 * SECOND);
+        FeatureLevel first = mixed.getNewestState().getFeatureLevel();
+        assertThat(first.release()).isEqualTo(FeatureLevel.RELEASE_0_7);
+
+        last.descriptor = last.descriptor.withRelease(FeatureLevel.RELEASE_0_8);
+        last.start();
+        mixed.events.runFor(10 * SECOND);
+
+        FeatureLevel second = mixed.getNewestState().getFeatureLevel();
+        assertThat(second.supportsRelease08()).isTrue();
+        assertThat(second.raisedMicros()).isEqualTo(first.raisedMicros());
+        assertThat(second.epoch()).isEqualTo(first.epoch());
+        assertThat(second.release08Micros()).isGreaterThan(first.raisedMicros());
+    }
+
+    @Test
     void levelRisesWithTheLastNodeAndRecordsTheTime() {
         FakeCluster mixed = new FakeCluster(1);
         mixed.addNodes(2, 2);
@@ -153,7 +178,7 @@ class UpgradeTest {
         last.descriptor = last.descriptor.withRelease(FeatureLevel.RELEASE_0_6);
         last.start();
         mixed.initializeAndWait(FakeCluster.PARAMETERS);
-        assertThat(mixed.getNewestState().getFeatureLevel()).isEqualTo(FeatureLevel.PREVIOUS);
+        assertThat(mixed.getNewestState().getFeatureLevel()).isEqualTo(FeatureLevel.LEGACY);
         assertThat(mixed.getNode(1).membership.createReport().problems())
                 .anyMatch(problem -> problem.contains("upgrade is incomplete"));
         long startMicros = last.membership.getClock().getClusterMicros();

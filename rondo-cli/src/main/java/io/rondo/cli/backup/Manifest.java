@@ -24,7 +24,7 @@ import java.util.UUID;
 public record Manifest(
         UUID clusterId, long pointMicros, long wallClockMicros, BackupMetadata metadata, List<RangeFiles> ranges) {
     private static final String FILE_NAME = "manifest.json";
-    private static final int FORMAT_VERSION = 5;
+    private static final int FORMAT_VERSION = 6;
 
     /** The size and the SHA-256 hash, in hexadecimal, of a file. */
     public record FileDigest(long byteCount, String sha256) {}

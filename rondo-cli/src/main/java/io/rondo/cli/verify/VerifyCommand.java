@@ -111,7 +111,7 @@ public final class VerifyCommand implements Callable<Integer> {
             names = "--upgrade-from",
             paramLabel = "LAUNCHER",
             description =
-                    "Start the nodes with this bin/rondo of release 0.6.0, and replace the scenario's faults with a rolling upgrade.")
+                    "Start the nodes with this bin/rondo of release 0.7.0, and replace the scenario's faults with a rolling upgrade.")
     private @Nullable Path earlierLauncher;
 
     @Option(names = "--history", paramLabel = "FILE", description = "Check this saved history, and run nothing.")

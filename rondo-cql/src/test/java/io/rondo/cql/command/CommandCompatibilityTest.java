@@ -76,7 +76,7 @@ class CommandCompatibilityTest {
         TestSession session = new TestSession(
                 "CREATE TYPE pair (a int, b int)",
                 "CREATE TABLE t (k int, c decimal, s int STATIC, n bigint, v text, l list<int>, m map<int, int>, u pair, PRIMARY KEY (k, c))");
-        session.setFeatureLevel(FeatureLevel.PREVIOUS);
+        session.setFeatureLevel(FeatureLevel.LEGACY);
         long timestampMicros = session.getDatabase().getClusterMicros();
         runRandomBatches(session);
         for (Command command :

@@ -89,7 +89,7 @@ final class InputSizeCheckTest {
     void unmeasuredWriteHasAnInputLimit() {
         assertThat(getInputLimitOfAWrite()).isEqualTo(Limits.MAX_INPUT_BYTES);
 
-        session.setFeatureLevel(FeatureLevel.PREVIOUS);
+        session.setFeatureLevel(FeatureLevel.LEGACY);
         assertThat(getInputLimitOfAWrite()).isEqualTo(Limits.MAX_INPUT_BYTES);
     }
 

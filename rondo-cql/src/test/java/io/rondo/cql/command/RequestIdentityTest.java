@@ -96,9 +96,9 @@ final class RequestIdentityTest {
     @ValueSource(booleans = {false, true})
     void resendAcrossTheUpgradeAppliesOnce(boolean isFirstAttemptUpgraded) {
         String append = "UPDATE t SET l = l + ['a'] WHERE k = 1";
-        session.setFeatureLevel(isFirstAttemptUpgraded ? FeatureLevel.LATEST : FeatureLevel.PREVIOUS);
+        session.setFeatureLevel(isFirstAttemptUpgraded ? FeatureLevel.LATEST : FeatureLevel.LEGACY);
         session.runWithPayload(append, id);
-        session.setFeatureLevel(isFirstAttemptUpgraded ? FeatureLevel.PREVIOUS : FeatureLevel.LATEST);
+        session.setFeatureLevel(isFirstAttemptUpgraded ? FeatureLevel.LEGACY : FeatureLevel.LATEST);
 
         session.runWithPayload(append, id);
 

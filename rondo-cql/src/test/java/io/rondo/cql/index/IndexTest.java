@@ -402,7 +402,7 @@ class IndexTest {
 
     @Test
     void indexNeedsEveryNodeUpgraded() {
-        session.setFeatureLevel(FeatureLevel.PREVIOUS);
+        session.setFeatureLevel(FeatureLevel.LEGACY);
 
         assertThatThrownBy(() -> session.define("CREATE INDEX ON players (coins)"))
                 .hasMessageContaining("requires release 0.7.0");

@@ -187,7 +187,7 @@ final class ReclamationTest {
 
     @Test
     void transactionsDeleteAllGarbageBelowTheFeatureLevel() {
-        session.setFeatureLevel(FeatureLevel.PREVIOUS);
+        session.setFeatureLevel(FeatureLevel.LEGACY);
         session.define("CREATE TABLE players (id int PRIMARY KEY)");
         session.run("INSERT INTO players (id) VALUES (1)");
         session.define("DROP TABLE players");

@@ -65,7 +65,7 @@ class SnapshotStreamTest {
 
     @Test
     void limitRemainsUntilTheFeatureLevelRises() {
-        session.setFeatureLevel(FeatureLevel.PREVIOUS);
+        session.setFeatureLevel(FeatureLevel.LEGACY);
         session.assertInvalid("SELECT count(*) FROM t WHERE k = 1", "for one snapshot");
     }
 }

@@ -194,7 +194,7 @@ final class ConstraintTest {
 
     @Test
     void constraintWaitsForTheFeatureLevel() {
-        session.setFeatureLevel(FeatureLevel.PREVIOUS);
+        session.setFeatureLevel(FeatureLevel.LEGACY);
         for (String cql : List.of(
                 "CREATE TABLE t (k int PRIMARY KEY, v int NOT NULL)",
                 "ALTER TABLE log ADD v int CHECK v > 0",

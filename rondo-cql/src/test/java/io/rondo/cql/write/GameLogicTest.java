@@ -182,7 +182,7 @@ final class GameLogicTest {
                 "LET o = (SELECT * FROM listings WHERE kind = 1 LIMIT 1); SELECT w.coins;"
             })
     void newSyntaxWaitsForTheFeatureLevel(String body) {
-        session.setFeatureLevel(FeatureLevel.PREVIOUS);
+        session.setFeatureLevel(FeatureLevel.LEGACY);
         session.assertInvalid(createTransaction(body), "requires release 0.7.0");
     }
 

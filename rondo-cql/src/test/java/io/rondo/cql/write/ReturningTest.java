@@ -129,7 +129,7 @@ final class ReturningTest {
         assertThatThrownBy(() -> WritePlan.combine(
                         DataStatement.Batch.Kind.LOGGED, List.of((WritePlan) session.prepare(update))))
                 .hasMessageContaining("RETURNING in a batch");
-        session.setFeatureLevel(FeatureLevel.PREVIOUS);
+        session.setFeatureLevel(FeatureLevel.LEGACY);
         session.assertInvalid(update, "RETURNING requires release 0.7.0");
         assertThat(session.run("SELECT * FROM wallets")).isEmpty();
     }

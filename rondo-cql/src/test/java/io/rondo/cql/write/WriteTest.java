@@ -243,7 +243,7 @@ final class WriteTest {
     APPLY BATCH""";
         UUID id = session.createRequestId();
         session.assertInvalid(batch, "USING REQUEST_ID");
-        session.setFeatureLevel(FeatureLevel.PREVIOUS);
+        session.setFeatureLevel(FeatureLevel.LEGACY);
         assertThatThrownBy(() -> session.runWithPayload(batch, id)).hasMessageContaining("0.7.0");
         session.setFeatureLevel(FeatureLevel.LATEST);
 

@@ -207,15 +207,14 @@ public final class Founder {
                 goals.stream()
                         .map(replicas -> Placement.createStable(1, replicas))
                         .toList());
-        boolean isCurrent =
-                nodes.stream().allMatch(node -> node.descriptor().release() >= NodeDescriptor.CURRENT_RELEASE);
+        int release = Math.max(Node.findCommonRelease(nodes), FeatureLevel.LEGACY.release());
         return new ClusterState(
                 ClusterState.createClusterId(context.host.clock().getWallMicros(), context.host.random()),
                 parameters.replicationFactor(),
                 nodes.size() + 1,
                 nodes,
                 List.of(),
-                topology.withFeatureLevel(isCurrent ? FeatureLevel.LATEST : FeatureLevel.PREVIOUS),
+                topology.withFeatureLevel(new FeatureLevel(release, 0)),
                 new Plan(goals, 0, 0));
     }
 }

@@ -218,11 +218,11 @@ final class StateEditor {
     }
 
     private FeatureLevel computeFeatureLevel() {
-        int release = NodeDescriptor.CURRENT_RELEASE;
-        boolean canRise = base.getFeatureLevel().release() < release
-                && drainingRelease.isEmpty()
-                && nodes.values().stream().allMatch(node -> node.descriptor().release() >= release);
-        return canRise ? new FeatureLevel(release, Math.max(1, clusterMicros), epoch) : base.getFeatureLevel();
+        FeatureLevel level = base.getFeatureLevel();
+        int release = Node.findCommonRelease(nodes.values());
+        return level.release() < release && drainingRelease.isEmpty()
+                ? level.raiseTo(release, clusterMicros, epoch)
+                : level;
     }
 
     private Plan createPlan() {

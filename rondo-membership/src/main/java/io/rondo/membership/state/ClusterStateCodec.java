@@ -65,13 +65,14 @@ public final class ClusterStateCodec {
                 Wire.writeList(buffer, gaps, ClusterStateCodec::writeGap);
             }
             if (level.supportsRelease07()) {
-                Wire.writeVarint(buffer, level.release());
-                buffer.writeLong(level.raisedMicros());
-                Wire.writeVarint(buffer, level.epoch());
+                writeLevel(buffer, level);
                 ArchiveConfig archive = state.topology().archive();
                 Wire.writeList(buffer, archive == null ? List.of() : List.of(archive), ClusterStateCodec::writeArchive);
                 state.nodes().forEach(node -> Encoding.writeDescriptorExtension(buffer, node.descriptor()));
                 state.policy().writeTo(buffer);
+            }
+            if (level.supportsRelease08()) {
+                buffer.writeLong(level.release08Micros());
             }
         });
     }
@@ -93,13 +94,14 @@ public final class ClusterStateCodec {
             OptionalInt drainingRelease = readDrainingRelease(buffer);
             List<Departure> departures = readOptionalList(buffer, ClusterStateCodec::readDeparture);
             ClockGaps gaps = new ClockGaps(readOptionalList(buffer, ClusterStateCodec::readGap));
-            FeatureLevel level = buffer.isReadable()
-                    ? new FeatureLevel(Wire.readIntVarint(buffer), buffer.readLong(), Wire.readIntVarint(buffer))
-                    : FeatureLevel.PREVIOUS;
+            FeatureLevel level = buffer.isReadable() ? readLevel(buffer) : FeatureLevel.LEGACY;
             List<ArchiveConfig> archives = readOptionalList(buffer, ClusterStateCodec::readArchive);
             List<Node> completeNodes =
                     level.supportsRelease07() ? readExtensions(buffer, nodesWithReleases) : nodesWithReleases;
             ClusterPolicy policy = level.supportsRelease07() ? ClusterPolicy.readFrom(buffer) : ClusterPolicy.EMPTY;
+            if (level.supportsRelease08()) {
+                level = new FeatureLevel(level.release(), level.raisedMicros(), level.epoch(), buffer.readLong());
+            }
             return new ClusterState(
                     clusterId,
                     parameters.replicationFactor(),
@@ -123,6 +125,16 @@ public final class ClusterStateCodec {
 
     private static <T> List<T> readOptionalList(ByteBuf buffer, Function<ByteBuf, T> reader) {
         return buffer.isReadable() ? List.copyOf(Wire.readList(buffer, reader)) : List.of();
+    }
+
+    private static void writeLevel(ByteBuf buffer, FeatureLevel level) {
+        Wire.writeVarint(buffer, level.release());
+        buffer.writeLong(level.raisedMicros());
+        Wire.writeVarint(buffer, level.epoch());
+    }
+
+    private static FeatureLevel readLevel(ByteBuf buffer) {
+        return new FeatureLevel(Wire.readIntVarint(buffer), buffer.readLong(), Wire.readIntVarint(buffer), 0);
     }
 
     private static void writeArchive(ByteBuf buffer, ArchiveConfig archive) {

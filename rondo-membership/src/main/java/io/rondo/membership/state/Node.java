@@ -1,5 +1,6 @@
 package io.rondo.membership.state;
 
+import java.util.Collection;
 import java.util.UUID;
 
 /**
@@ -9,6 +10,13 @@ import java.util.UUID;
  * @param hostId identifies the node's data directory
  */
 public record Node(int id, UUID hostId, NodeDescriptor descriptor, NodeState state) {
+    /** The newest release that this node and all of {@code nodes} support. */
+    public static int findCommonRelease(Collection<Node> nodes) {
+        return nodes.stream()
+                .mapToInt(node -> node.descriptor().release())
+                .reduce(NodeDescriptor.CURRENT_RELEASE, Math::min);
+    }
+
     public Address getAddress() {
         return descriptor.address();
     }

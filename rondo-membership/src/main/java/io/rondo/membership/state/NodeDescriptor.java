@@ -27,7 +27,7 @@ public record NodeDescriptor(
     public static final int LEGACY_RELEASE = 0;
 
     public static final int RELEASE_0_5 = 1;
-    public static final int CURRENT_RELEASE = FeatureLevel.RELEASE_0_7;
+    public static final int CURRENT_RELEASE = FeatureLevel.RELEASE_0_8;
 
     public NodeDescriptor(Address address, int clientPort, int adminPort, String zone) {
         this(address, clientPort, adminPort, zone, CURRENT_RELEASE);

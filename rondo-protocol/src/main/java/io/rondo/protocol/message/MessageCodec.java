@@ -8,14 +8,14 @@ import java.util.stream.IntStream;
 
 /** The wire format of messages: a type byte, then the fields. */
 public final class MessageCodec {
-    public static final int VERSION = 7;
+    public static final int VERSION = 8;
 
-    /** The lowest version that this release can also speak: that of release 0.6.0. */
-    public static final int LOWEST_VERSION = 6;
+    /** The lowest version that this release can also speak: that of release 0.7.0. */
+    public static final int LOWEST_VERSION = 7;
 
     private record Type(Class<? extends Message> messageClass, Function<ByteReader, Message> reader) {}
 
-    /** The index is the type byte, so new types go at the end. Version 6 ends with {@link DiskReport}; later types wait for the feature level. */
+    /** The index is the type byte, so new types go at the end. Version 7 ends with {@link ReadEarly}; later types wait for the feature level. */
     private static final List<Type> TYPES = List.of(
             new Type(PreAccept.class, PreAccept::readFrom),
             new Type(Vote.class, Vote::readFrom),

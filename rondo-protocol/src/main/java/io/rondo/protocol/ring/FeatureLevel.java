@@ -4,22 +4,37 @@ package io.rondo.protocol.ring;
  * The newest release whose commands, messages, stored formats and syntax the cluster may use. It rises once every node runs a newer
  * release, and never falls. A coordinator reads it. A command must not, because its replicas learn of a rise at different times.
  *
- * @param raisedMicros the cluster time at which the rise was proposed, or 0 if the cluster has not risen to this level. A node
- *     that has yet to learn of the rise still coordinates at the previous level after this time.
- * @param epoch that of the first topology with this level, or 0 if the cluster has not risen to it
+ * @param raisedMicros the cluster time at which the rise from {@link #LEGACY} was proposed, or 0 if there was none. A node that has
+ *     yet to learn of the rise still coordinates at the previous level after this time.
+ * @param epoch that of the first topology after the rise from {@link #LEGACY}, or 0 if there was none
+ * @param release08Micros like {@code raisedMicros}, for the rise to release 0.8.0
  */
-public record FeatureLevel(int release, long raisedMicros, int epoch) {
+public record FeatureLevel(int release, long raisedMicros, int epoch, long release08Micros) {
     public static final int RELEASE_0_6 = 2;
     public static final int RELEASE_0_7 = 3;
+    public static final int RELEASE_0_8 = 4;
 
-    /** The level while nodes of release 0.6.0 may remain. */
-    public static final FeatureLevel PREVIOUS = new FeatureLevel(RELEASE_0_6, 0);
+    /** The level of data from before release 0.7.0, until every node has started with a later release. */
+    public static final FeatureLevel LEGACY = new FeatureLevel(RELEASE_0_6, 0);
+
+    /** The level of a cluster that release 0.7.0 has founded, while its nodes may remain. */
+    public static final FeatureLevel PREVIOUS = new FeatureLevel(RELEASE_0_7, 0);
 
     /** The level of a cluster that this release has founded. */
-    public static final FeatureLevel LATEST = new FeatureLevel(RELEASE_0_7, 0);
+    public static final FeatureLevel LATEST = new FeatureLevel(RELEASE_0_8, 0);
 
     public FeatureLevel(int release, long raisedMicros) {
-        this(release, raisedMicros, 0);
+        this(release, raisedMicros, 0, 0);
+    }
+
+    /** The level after a rise to {@code newRelease}, which is proposed at {@code clusterMicros} for {@code newEpoch}. */
+    public FeatureLevel raiseTo(int newRelease, long clusterMicros, int newEpoch) {
+        long micros = Math.max(1, clusterMicros);
+        return new FeatureLevel(
+                newRelease,
+                supportsRelease07() ? raisedMicros : micros,
+                supportsRelease07() ? epoch : newEpoch,
+                newRelease >= RELEASE_0_8 ? micros : 0);
     }
 
     /** Whether a transaction of {@code txnEpoch} ignores garbage. All engines that know that epoch agree on it. */
@@ -31,7 +46,11 @@ public record FeatureLevel(int release, long raisedMicros, int epoch) {
         return release >= RELEASE_0_7;
     }
 
-    /** Whether the cluster was founded at this level, so that no node has coordinated at a lower one. */
+    public boolean supportsRelease08() {
+        return release >= RELEASE_0_8;
+    }
+
+    /** Whether the cluster was founded above {@link #LEGACY}, so that no node has coordinated at that level. */
     public boolean isFoundingLevel() {
         return supportsRelease07() && raisedMicros == 0;
     }

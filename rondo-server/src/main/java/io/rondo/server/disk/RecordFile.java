@@ -16,7 +16,7 @@ public final class RecordFile {
      * The version of the whole data directory. Raise it whenever an earlier release would misread any file in it: that
      * release then refuses the identity, which it reads first, and does not mistake the other files for damaged ones.
      */
-    private static final int FORMAT_VERSION = 5;
+    private static final int FORMAT_VERSION = 6;
 
     private record Envelope(int formatVersion, JsonNode value) {}
 

@@ -40,8 +40,8 @@ record Handshake(
     static final int CONTROL = -1;
 
     static final String UPGRADE_STEP =
-            "Release 0.7.0 runs only beside a completely upgraded 0.6.0. Upgrade every node to 0.6.0"
-                    + " first, or stop all nodes and start them with 0.7.0";
+            "Release 0.8.0 runs only beside a completely upgraded 0.7.0. Upgrade every node to 0.7.0"
+                    + " first, or stop all nodes and start them with 0.8.0";
 
     private static final int MAGIC = 0x524f4e44;
     private static final int TRANSPORT_VERSION = 2;

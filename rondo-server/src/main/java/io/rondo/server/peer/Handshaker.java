@@ -118,7 +118,7 @@ public final class Handshaker {
         } else if (isRemoved(state, received.nodeId())) {
             return Status.REMOVED;
         } else if (received.messageVersion() < MessageCodec.VERSION
-                && state.hasReleaseBefore(FeatureLevel.RELEASE_0_6)) {
+                && state.hasReleaseBefore(FeatureLevel.RELEASE_0_7)) {
             // That peer would relay this node's commands to nodes that cannot decode them.
             logIncompleteUpgrade(received.nodeId());
             return Status.NOT_READY;
@@ -153,7 +153,7 @@ public final class Handshaker {
     private void logIncompleteUpgrade(int nodeId) {
         if (refusedNodeIds.add(nodeId)) {
             LOGGER.error(
-                    "Refusing node {} of release 0.6.0, because the cluster lists members of an earlier release. {}",
+                    "Refusing node {} of release 0.7.0, because the cluster lists members of an earlier release. {}",
                     nodeId,
                     Handshake.UPGRADE_STEP);
         }

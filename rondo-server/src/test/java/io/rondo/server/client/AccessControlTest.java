@@ -187,7 +187,7 @@ class AccessControlTest {
 
     @Test
     void pausedCreationGrantsNothingOnALaterTableDuringAnUpgrade() throws Exception {
-        cluster.featureLevel = FeatureLevel.PREVIOUS;
+        cluster.featureLevel = FeatureLevel.LEGACY;
 
         Message response = readTableRecreatedDuringCreation();
 

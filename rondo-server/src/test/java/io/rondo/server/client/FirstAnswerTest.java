@@ -100,7 +100,7 @@ class FirstAnswerTest {
     @Test
     void requestFromBeforeTheUpgradeGetsItsAnswerAfterItsColumnIsDropped() throws IOException {
         UUID id = Uuids.timeBased();
-        cluster.featureLevel = FeatureLevel.PREVIOUS;
+        cluster.featureLevel = FeatureLevel.LEGACY;
         Object answer = describeResult(client.query(REQUESTS.get(2), id));
         cluster.featureLevel = FeatureLevel.LATEST;
         assertThat(describeResult(client.query(REQUESTS.get(2), id))).isEqualTo(answer);
@@ -248,7 +248,7 @@ class FirstAnswerTest {
     @Test
     void resendToATableThatWasRecreatedDuringTheUpgradeGetsTheFirstAnswer() throws IOException {
         UUID id = Uuids.timeBased();
-        cluster.featureLevel = FeatureLevel.PREVIOUS;
+        cluster.featureLevel = FeatureLevel.LEGACY;
         Object answer = describeResult(client.query(REQUESTS.get(1), id));
         runStatements("DROP TABLE ks.w; CREATE TABLE ks.w (k bigint, c int, v int, PRIMARY KEY (k, c))");
 

@@ -153,7 +153,7 @@ class RequestOwnerTest extends LoginTestBase {
 
     @Test
     void abortFromBeforeTheUpgradeAppliesToEveryRole() throws IOException {
-        cluster.featureLevel = FeatureLevel.PREVIOUS;
+        cluster.featureLevel = FeatureLevel.LEGACY;
         assertThat(readStatus(guest, STATUS_OF_T)).isEqualTo("ABORTED");
         cluster.featureLevel = FeatureLevel.LATEST;
 

@@ -135,7 +135,7 @@ class ResentMetadataTest {
     @Test
     void receiptsOfThePreviousReleaseAreDeletedAnHourAfterTheUpgrade() throws Exception {
         List<Long> hashes = readStoredHashes();
-        cluster.featureLevel = FeatureLevel.PREVIOUS;
+        cluster.featureLevel = FeatureLevel.LEGACY;
         assertThat(first.call(createQuery(DROP, 10))).isInstanceOf(SchemaChange.class);
         long nowMicros = cluster.clusterMicros.getAsLong();
 

@@ -1419,7 +1419,7 @@ class ResentWriteTest {
     @Test
     void responseIsPendingUntilItIsFlushed() throws Exception {
         connectDriver(JAVA);
-        cluster.featureLevel = FeatureLevel.PREVIOUS;
+        cluster.featureLevel = FeatureLevel.LEGACY;
         Runnable delivery = sendWithoutResult(stalled, SET_A, 10);
         WriteOrigin origin = cluster.lastWriteOrigin.get();
         TestCluster.TestNode node = cluster.nodes.get(1);
@@ -1455,7 +1455,7 @@ class ResentWriteTest {
         connectDriver(NODE);
         long nowMicros = cluster.clusterMicros.getAsLong();
         List<FeatureLevel> phases = List.of(
-                FeatureLevel.PREVIOUS,
+                FeatureLevel.LEGACY,
                 new FeatureLevel(FeatureLevel.RELEASE_0_7, nowMicros),
                 new FeatureLevel(FeatureLevel.RELEASE_0_7, nowMicros - 3_600_000_000L));
         cluster.featureLevel = phases.get(firstPhase);

@@ -434,7 +434,7 @@ class StalePreparedStatementTest {
 
     @Test
     void pythonWriteFromBeforeARenameDuringAnUpgradeIsRefused() throws IOException {
-        cluster.featureLevel = FeatureLevel.PREVIOUS;
+        cluster.featureLevel = FeatureLevel.LEGACY;
         client.query("CREATE TYPE ks.purse (gold int)");
         client.query("ALTER TABLE ks.t ADD purse frozen<purse>");
         Prepare update = new Prepare("UPDATE ks.t SET purse = ? WHERE k = 1");
@@ -451,7 +451,7 @@ class StalePreparedStatementTest {
 
     @Test
     void nodeJsWriteFromBeforeAWideningDuringAnUpgradeIsRefused() throws IOException {
-        cluster.featureLevel = FeatureLevel.PREVIOUS;
+        cluster.featureLevel = FeatureLevel.LEGACY;
         client.query("CREATE TABLE ks.w (k text PRIMARY KEY, c ascii)");
         try (RawClient driver = new RawClient(cluster.nodes.getFirst().address)) {
             driver.call(new Startup(Map.of("DRIVER_NAME", "Apache Cassandra Node.js Driver")));

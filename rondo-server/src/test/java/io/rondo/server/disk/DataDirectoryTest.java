@@ -72,7 +72,7 @@ class DataDirectoryTest {
 
         assertThat(directory.loadIdentity(8).loopCount()).isEqualTo(4);
         assertThatThrownBy(() -> RecordFile.read(path.resolve("identity"), 1, Identity.class))
-                .hasMessageContaining("format version 5");
+                .hasMessageContaining("format version 6");
     }
 
     @Test

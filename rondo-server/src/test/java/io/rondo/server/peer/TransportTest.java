@@ -382,12 +382,12 @@ class TransportTest {
     }
 
     @Test
-    void refusesRelease05WithTheUpgradeStep() {
+    void refusesRelease06WithTheUpgradeStep() {
         ByteBuf payload =
                 Handshake.createAnonymous(Handshake.Status.READY).encodeFrame().skipBytes(FrameCodec.HEADER_BYTES);
-        payload.setShort(payload.readerIndex() + Integer.BYTES + Short.BYTES, 5);
+        payload.setShort(payload.readerIndex() + Integer.BYTES + Short.BYTES, 6);
 
-        assertThatThrownBy(() -> Handshake.decode(payload)).hasMessageContaining("Upgrade every node to 0.6.0");
+        assertThatThrownBy(() -> Handshake.decode(payload)).hasMessageContaining("Upgrade every node to 0.7.0");
         payload.release();
     }
 
