@@ -132,7 +132,7 @@ class ArchiveTest {
         writeSegment(2, 16, 18);
         assertThat(follower.listNewSegments()).isTrue();
         assertThat(follower.createView(10 * SECOND).findEndMicros(ALL_RANGES)).isEqualTo(18 * SECOND);
-        assertThat(follower.createView(10 * SECOND).findGap(ALL_RANGES)).isEmpty();
+        assertThat(follower.createView(10 * SECOND).findGap(ALL_RANGES, 0)).isEmpty();
     }
 
     /** W163: no later interval of range 0 reveals the hole. */
@@ -181,6 +181,18 @@ class ArchiveTest {
         assertThat(createLogView(10).findEndMicros(ALL_RANGES)).isEqualTo(15 * SECOND);
         writeSegment(2, 25, 45);
         assertThat(findLogGap(10)).contains(new LogView.Gap(0, 17 * SECOND));
+    }
+
+    /** W255: the log of a stopped archive never gets far enough beyond the hole. */
+    @Test
+    void holeInALogThatDoesNotGrowIsAGapOnceTheReaderHasWaited() throws Exception {
+        writeSegment(1, 10, 15);
+        assertThat(createLogView(10).endsAtHole(ALL_RANGES)).isFalse();
+        writeSegment(2, 21, 25);
+
+        assertThat(createLogView(10).endsAtHole(ALL_RANGES)).isTrue();
+        assertThat(createLogView(10).findGap(ALL_RANGES, 9 * SECOND)).isEmpty();
+        assertThat(createLogView(10).findGap(ALL_RANGES, 11 * SECOND)).contains(new LogView.Gap(0, 21 * SECOND));
     }
 
     /** The range was an hour ahead of the clock. */
@@ -441,7 +453,7 @@ class ArchiveTest {
     }
 
     private Optional<LogView.Gap> findLogGap(int fromSecond) throws IOException {
-        return createLogView(fromSecond).findGap(ALL_RANGES);
+        return createLogView(fromSecond).findGap(ALL_RANGES, 0);
     }
 
     private LogView createLogView(int fromSecond) throws IOException {

@@ -90,7 +90,7 @@ final class ChangesCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         PrintWriter writer = spec.commandLine().getOut();
         PrintWriter errors = spec.commandLine().getErr();
-        try (ChangeFeed feed = openFeed()) {
+        try (ChangeFeed feed = ChangeFeed.open(createOptions(), readCursor(), fromTime)) {
             if (isFollowing) {
                 feed.listTablesWithoutFeed()
                         .forEach(table -> errors.println("rondo: " + describeMissingFeed(table) + " yet"));
@@ -148,19 +148,6 @@ final class ChangesCommand implements Callable<Integer> {
                                 .map(time -> "; pass --from " + time + " to continue without them")
                                 .orElse("")
                         : "");
-    }
-
-    private ChangeFeed openFeed() throws IOException, InterruptedException {
-        FeedOptions options = createOptions();
-        Cursor cursor = readCursor();
-        if (fromTime != null) {
-            ChangeFeed feed = ChangeFeed.openAt(options, fromTime);
-            if (cursor == null || cursor.micros() < feed.getCursor().micros()) {
-                return feed;
-            }
-            feed.close();
-        }
-        return ChangeFeed.open(options, cursor);
     }
 
     private FeedOptions createOptions() {

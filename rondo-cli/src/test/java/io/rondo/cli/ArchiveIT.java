@@ -113,12 +113,14 @@ class ArchiveIT {
                         source.run("restart --node 3");
                     });
                     server.restartProcess();
+                    // Until the nodes have uploaded their spools, the log can end at a hole, which the feed reports.
+                    Instant restartTime = Instant.now();
                     await().atMost(TestCluster.TIMEOUT)
                             .pollInterval(Duration.ofSeconds(1))
                             .untilAsserted(() -> assertThat(Instant.parse(readStatus(source, "")
                                             .get("latest_time")
                                             .asText()))
-                                    .isAfter(marks.getFirst().time()));
+                                    .isAfter(restartTime));
                 }
             }
             TestCluster.CommandResult feed =

@@ -6,16 +6,20 @@ import io.rondo.archive.catalog.CatalogLoader;
 import io.rondo.archive.catalog.LogFollower;
 import io.rondo.archive.catalog.LogView;
 import io.rondo.archive.catalog.RestoreHolds;
+import io.rondo.archive.catalog.Window;
 import io.rondo.archive.format.Archive;
 import io.rondo.archive.format.UnreadableObjectException;
 import io.rondo.protocol.bytes.ByteReader;
 import io.rondo.protocol.txn.Timestamp;
 import java.io.IOException;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.UUID;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -27,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ChangeFeed implements AutoCloseable {
     private static final long MIN_SPAN_AFTER_LISTING_MICROS = 2_000_000;
+    private static final Duration HOLE_POLL_INTERVAL = Duration.ofMillis(200);
 
     private final FeedOptions options;
     private final Archive archive;
@@ -36,18 +41,15 @@ public final class ChangeFeed implements AutoCloseable {
     private final SchemaLog schemaLog;
     private LogView log;
     private long cursorMicros;
+    /** The time that {@link #readBatch} has waited at a hole since the log last grew. */
+    private long waitedMicros;
+
     private long spanMicros = MIN_SPAN_AFTER_LISTING_MICROS;
 
     private ChangeFeed(FeedOptions options, Archive archive, @Nullable Cursor cursor, @Nullable Instant time)
             throws IOException, InterruptedException {
         this.options = options;
         this.archive = archive;
-        if (cursor != null
-                && !(cursor.clusterId().equals(archive.getClusterId())
-                        && cursor.shard().equals(options.formatShard()))) {
-            throw new IOException("the cursor is of shard %s of cluster %s, but the feed is shard %s of cluster %s"
-                    .formatted(cursor.shard(), cursor.clusterId(), options.formatShard(), archive.getClusterId()));
-        }
         // Adjacent ranges share the blocks of a segment.
         int rangeCount = archive.getRanges().dataRangeCount();
         dataRanges = IntStream.range(0, rangeCount)
@@ -65,22 +67,32 @@ public final class ChangeFeed implements AutoCloseable {
                             catalog.getProblems().stream().limit(1))
                     .collect(Collectors.joining("; ")));
         }
-        long oldestMicros = Math.max(
-                new RestoreHolds(archive).readCutoffMicros(),
-                catalog.findFirstBasePoint(metadataRange).orElseThrow());
+        OptionalLong timeMicros = time == null
+                ? OptionalLong.empty()
+                : OptionalLong.of(catalog.getCalendar().toClusterMicros(time));
+        if (cursor != null && cursor.micros() < timeMicros.orElse(0)) {
+            cursor = null;
+        }
+        if (cursor != null
+                && !(cursor.clusterId().equals(archive.getClusterId())
+                        && cursor.shard().equals(options.formatShard()))) {
+            throw new IOException("the cursor is of shard %s of cluster %s, but the feed is shard %s of cluster %s"
+                    .formatted(cursor.shard(), cursor.clusterId(), options.formatShard(), archive.getClusterId()));
+        }
+        long cutoffMicros = new RestoreHolds(archive).readCutoffMicros();
         cursorMicros = cursor != null
                 ? cursor.micros()
-                : time != null ? catalog.getCalendar().toClusterMicros(time) : oldestMicros;
-        schemaLog = new SchemaLog(archive, catalog, options.tables(), cursorMicros);
-        if (schemaLog.getEndMicros() > cursorMicros) {
-            throw createGapException(
-                    new LogView.Gap(metadataRange, schemaLog.getEndMicros()),
-                    catalog.getCalendar(),
-                    catalog.getProblems());
-        }
+                : timeMicros.orElse(Math.max(
+                        cutoffMicros, catalog.findFirstBasePoint(metadataRange).orElseThrow()));
         follower = new LogFollower(archive, loader);
         follower.listAllSegments();
-        schemaLog.readLog(follower.createView(schemaLog.getEndMicros()));
+        if (cursor == null && time == null && cutoffMicros == 0) {
+            cursorMicros = Math.min(
+                    cursorMicros,
+                    MetadataSnapshot.read(archive, catalog, findWindow(catalog).firstMicros())
+                            .findFeedStartMicros(catalog, follower));
+        }
+        schemaLog = openSchemaLog(catalog);
         log = loadLog();
         schemaLog.skipVersions(cursor == null ? 0 : cursor.schemaVersion(), cursorMicros);
     }
@@ -88,15 +100,16 @@ public final class ChangeFeed implements AutoCloseable {
     /** Continues after {@code cursor}, or without one, starts at the oldest retained change. */
     public static ChangeFeed open(FeedOptions options, @Nullable Cursor cursor)
             throws IOException, InterruptedException {
-        return create(options, cursor, null);
+        return open(options, cursor, null);
     }
 
     /** Starts with the first change that a restore to {@code time} lacks. */
     public static ChangeFeed openAt(FeedOptions options, Instant time) throws IOException, InterruptedException {
-        return create(options, null, time);
+        return open(options, null, time);
     }
 
-    private static ChangeFeed create(FeedOptions options, @Nullable Cursor cursor, @Nullable Instant time)
+    /** Starts at the later of {@code cursor} and {@code time}. The archive need not have the earlier one. */
+    public static ChangeFeed open(FeedOptions options, @Nullable Cursor cursor, @Nullable Instant time)
             throws IOException, InterruptedException {
         Archive archive = Archive.openExisting(options.location(), options.keyFile());
         try {
@@ -108,15 +121,26 @@ public final class ChangeFeed implements AutoCloseable {
     }
 
     /**
-     * The next transactions, or none if the archive has no further one yet. After an exception, the call can be repeated.
+     * The next transactions, or none if the archive has no further one yet. At a hole in the log, it waits up to 20 s for the missing upload. After an
+     * exception, the call can be repeated.
      *
      * @throws FeedGapException if the log lacks the changes that follow the cursor
      */
     public List<Transaction> readBatch() throws IOException, InterruptedException {
+        List<Transaction> batch = readAvailableBatch();
+        while (batch.isEmpty() && log.endsAtHole(selectAwaitedRanges())) {
+            Thread.sleep(HOLE_POLL_INTERVAL);
+            waitedMicros += TimeUnit.MICROSECONDS.convert(HOLE_POLL_INTERVAL);
+            batch = readAvailableBatch();
+        }
+        return batch;
+    }
+
+    private List<Transaction> readAvailableBatch() throws IOException, InterruptedException {
         try {
             List<Transaction> batch = readListedLog();
             if (batch.isEmpty() && follower.listNewSegments()) {
-                log = loadLog();
+                reloadLog();
                 batch = readListedLog();
             }
             if (!batch.isEmpty() || findGap().isEmpty()) {
@@ -126,7 +150,7 @@ public final class ChangeFeed implements AutoCloseable {
             // A merge may have replaced the segment. Otherwise the read below fails too.
         }
         follower.listAllSegments();
-        log = loadLog();
+        reloadLog();
         List<Transaction> batch = readListedLog();
         Optional<LogView.Gap> gap = batch.isEmpty() ? findGap() : Optional.empty();
         if (gap.isPresent()) {
@@ -155,6 +179,52 @@ public final class ChangeFeed implements AutoCloseable {
         archive.close();
     }
 
+    /** The first period in which the metadata range is restorable that does not end before the cursor, or else the last one. */
+    private Window findWindow(Catalog catalog) {
+        List<Window> windows = catalog.listWindows(archive.getRanges().getMetadataRange());
+        return windows.stream()
+                .filter(window -> window.lastMicros() >= cursorMicros)
+                .findFirst()
+                .orElse(windows.getLast());
+    }
+
+    /** Starts as early as it can, because a write can follow the drop of its table. Retention may be deleting the objects before the cursor. */
+    private SchemaLog openSchemaLog(Catalog catalog) throws IOException, InterruptedException {
+        Window window = findWindow(catalog);
+        long requiredMicros = Math.min(cursorMicros, window.lastMicros());
+        try {
+            SchemaLog opened = readSchemaLog(catalog, window.firstMicros());
+            if (opened.getEndMicros() >= requiredMicros) {
+                return opened;
+            }
+        } catch (UnreadableObjectException _) {
+            // If the cursor needs the object, the read below fails too.
+        }
+        return readSchemaLog(catalog, Math.max(window.firstMicros(), requiredMicros));
+    }
+
+    private SchemaLog readSchemaLog(Catalog catalog, long pointMicros) throws IOException, InterruptedException {
+        MetadataSnapshot snapshot = MetadataSnapshot.read(archive, catalog, pointMicros);
+        Optional<MetadataSnapshot> start =
+                pointMicros > cursorMicros ? snapshot.tryRewind(follower, cursorMicros) : Optional.of(snapshot);
+        if (start.isEmpty()) {
+            throw createGapException(
+                    new LogView.Gap(snapshot.range(), pointMicros), catalog.getCalendar(), catalog.getProblems());
+        }
+        SchemaLog opened = new SchemaLog(start.get(), options.tables());
+        opened.readLog(follower.createView(opened.getEndMicros()));
+        return opened;
+    }
+
+    private void reloadLog() throws IOException {
+        LogView previous = log;
+        log = loadLog();
+        if (log.getLogEndMicros() > previous.getLogEndMicros()
+                || log.findEndMicros(allRanges) > previous.findEndMicros(allRanges)) {
+            waitedMicros = 0;
+        }
+    }
+
     private LogView loadLog() throws IOException {
         spanMicros = Math.max(spanMicros, MIN_SPAN_AFTER_LISTING_MICROS);
         LogView listed = follower.createView(Math.min(cursorMicros, schemaLog.getEndMicros()));
@@ -176,12 +246,15 @@ public final class ChangeFeed implements AutoCloseable {
                 : FeedGapException.create(gap, cursorMicros, calendar, problems);
     }
 
-    /** A cursor below the end of the log waits for a version of the schema that follows the end of the metadata's log. */
     private Optional<LogView.Gap> findGap() {
-        return log.findGap(
-                cursorMicros < log.findEndMicros(allRanges)
-                        ? new int[] {archive.getRanges().getMetadataRange()}
-                        : allRanges);
+        return log.findGap(selectAwaitedRanges(), waitedMicros);
+    }
+
+    /** A cursor below the end of the log waits for a version of the schema that follows the end of the metadata's log. */
+    private int[] selectAwaitedRanges() {
+        return cursorMicros < log.findEndMicros(allRanges)
+                ? new int[] {archive.getRanges().getMetadataRange()}
+                : allRanges;
     }
 
     private List<Transaction> readListedLog() throws IOException {

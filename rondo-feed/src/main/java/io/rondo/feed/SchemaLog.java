@@ -1,12 +1,7 @@
 package io.rondo.feed;
 
 import io.rondo.archive.catalog.CalendarMap;
-import io.rondo.archive.catalog.Catalog;
 import io.rondo.archive.catalog.LogView;
-import io.rondo.archive.catalog.RangePlan;
-import io.rondo.archive.catalog.Window;
-import io.rondo.archive.format.Archive;
-import io.rondo.archive.restore.PlanReader;
 import io.rondo.cql.StoredValue;
 import io.rondo.cql.row.Partition;
 import io.rondo.cql.schema.Schema;
@@ -21,19 +16,16 @@ import io.rondo.protocol.archive.LogEntry;
 import io.rondo.protocol.bytes.ByteReader;
 import io.rondo.protocol.ring.ClockGaps;
 import io.rondo.protocol.row.Change;
-import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.txn.Timestamp;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -51,16 +43,9 @@ final class SchemaLog {
         }
     }
 
-    private record EntryList(long getEndMicros, List<LogEntry> entries) implements LogView.EntrySink {
-        @Override
-        public synchronized void addEntries(List<LogEntry> added) {
-            entries.addAll(added);
-        }
-    }
-
     private final int metadataRange;
     private final Set<String> tableNames;
-    private final NavigableMap<byte[], byte[]> rows = new TreeMap<>(Keys.ORDER);
+    private final NavigableMap<byte[], byte[]> rows;
     private final ArrayDeque<Version> undelivered = new ArrayDeque<>();
     private final Set<Integer> selectedIds = new HashSet<>();
     private final Set<String> namesWithFeed = new HashSet<>();
@@ -73,21 +58,11 @@ final class SchemaLog {
     private ClockGaps clockGaps = ClockGaps.NONE;
     private long endMicros;
 
-    /** Starts at the oldest base copy from which the log reaches {@code cursorMicros}, or else at the next one. */
-    SchemaLog(Archive archive, Catalog catalog, Set<String> tableNames, long cursorMicros)
-            throws IOException, InterruptedException {
-        this.metadataRange = archive.getRanges().getMetadataRange();
+    SchemaLog(MetadataSnapshot start, Set<String> tableNames) {
+        this.metadataRange = start.range();
         this.tableNames = new TreeSet<>(tableNames);
-        List<Window> windows = catalog.listWindows(metadataRange);
-        endMicros = windows.stream()
-                .filter(window -> window.lastMicros() >= cursorMicros)
-                .findFirst()
-                .orElse(windows.getLast())
-                .firstMicros();
-        RangePlan plan = catalog.createPlan(metadataRange, endMicros);
-        PlanReader reader = new PlanReader(archive, List.of(plan), endMicros);
-        reader.readBase(plan, write -> write.applyTo(rows));
-        reader.readLog(plan, write -> write.applyTo(rows));
+        this.rows = start.rows();
+        this.endMicros = start.micros();
         readRegisters(0);
     }
 
@@ -110,15 +85,12 @@ final class SchemaLog {
 
     /** {@code log} starts at or before {@link #getEndMicros}. */
     void readLog(LogView log) throws IOException {
-        EntryList sink =
-                new EntryList(Math.max(endMicros, log.getCoverage(metadataRange).endMicros()), new ArrayList<>());
-        log.readEntries(new int[] {metadataRange}, endMicros, sink);
-        sink.entries().sort(Comparator.comparing(LogEntry::timestamp));
-        for (LogEntry entry : sink.entries()) {
+        long toMicros = Math.max(endMicros, log.getCoverage(metadataRange).endMicros());
+        for (LogEntry entry : log.readRange(metadataRange, endMicros, toMicros)) {
             entry.writes().forEach(write -> write.applyTo(rows));
             readRegisters(Timestamp.toClusterMicros(entry.timestamp().micros()));
         }
-        endMicros = sink.getEndMicros();
+        endMicros = toMicros;
     }
 
     boolean mayBeSelected(int tableId) {

@@ -74,6 +74,11 @@ final class ClusterReporter {
                                 : " is down, and its join waits until it starts or is cancelled"));
             }
         }
+        state.listUploadingLeavers()
+                .forEach(node -> problems.add(node + " leaves once it has uploaded its part of the archive's log; "
+                        + (liveness.isUp(node.id())
+                                ? "see 'rondo admin archive status'"
+                                : "start it, or use 'remove' if it is lost")));
         Ranges ranges = state.topology().ranges();
         List<Integer> unavailableRanges = IntStream.range(0, ranges.dataRangeCount())
                 .filter(range -> !liveness.hasMajority(state.getReplicas(range)))

@@ -15,6 +15,7 @@ import io.rondo.membership.state.Address;
 import io.rondo.membership.state.AdminResult;
 import io.rondo.membership.state.ClusterState;
 import io.rondo.membership.state.Move;
+import io.rondo.protocol.ring.ArchiveConfig;
 import io.rondo.protocol.ring.NodeSet;
 import io.rondo.protocol.ring.Placement;
 import java.util.List;
@@ -48,6 +49,40 @@ class RingChangeTest {
         assertThat(cluster.nodes.subList(0, 9)).allMatch(node -> node.isRemoved);
         assertThat(getReport(cluster).nodes()).hasSize(3).allMatch(node -> node.rangeCount() == RANGE_COUNT);
         assertThat(getReport(cluster).isStable()).isTrue();
+    }
+
+    /** W253. The second leaver is down once it holds no range. */
+    @Test
+    void leaverStaysUntilItHasUploadedItsLogOrIsRemoved() {
+        FakeCluster cluster = FakeCluster.start(6);
+        ArchiveConfig.Options options = new ArchiveConfig.Options("file:///archive", "", 1, 1, 1);
+        assertThat(cluster.<AdminResult>request(
+                                cluster.getNode(1), (membership, callback) -> membership.setArchive(options, callback))
+                        .isAccepted())
+                .isTrue();
+        List<FakeNode> leavers = List.of(cluster.getNode(5), cluster.getNode(6));
+        for (FakeNode leaver : leavers) {
+            leaver.hasSpooledLog = true;
+            assertThat(decommission(cluster, cluster.getNode(1), leaver).isAccepted())
+                    .isTrue();
+        }
+        cluster.events.runFor(120 * SECOND);
+        leavers.getLast().kill();
+        cluster.events.runFor(120 * SECOND);
+
+        assertThat(getReport(cluster).nodes())
+                .filteredOn(node -> node.rangeCount() == 0)
+                .hasSize(2);
+        assertThat(getReport(cluster).problems())
+                .filteredOn(problem -> problem.contains("uploaded"))
+                .hasSize(2);
+
+        leavers.getFirst().hasSpooledLog = false;
+        assertThat(remove(cluster, leavers.getLast()).isAccepted()).isTrue();
+        cluster.waitUntilStable();
+
+        assertThat(leavers.getFirst().isRemoved).isTrue();
+        assertThat(getReport(cluster).nodes()).hasSize(4);
     }
 
     @Test

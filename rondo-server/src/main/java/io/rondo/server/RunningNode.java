@@ -328,6 +328,17 @@ final class RunningNode implements MembershipListener, AdministeredNode {
     }
 
     @Override
+    public void runIfLogUploaded(Runnable action) {
+        if (archive != null) {
+            var _ = archive.fetchBacklog().thenAccept(backlog -> {
+                if (backlog.isEmpty()) {
+                    action.run();
+                }
+            });
+        }
+    }
+
+    @Override
     public void onWarning(String message) {
         LOGGER.warn(message);
     }

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param problems names the missing and the damaged objects
  * @param rangeCount includes the metadata range
  * @param rangeWithBaseCount the ranges with a base copy that no gap follows
+ * @param lastHoleEndMicros the cluster time at which the last hole in the log of any range ends, or 0. Unlike {@code gaps}, it includes recent holes.
  */
 public record ArchiveContents(
         @Nullable String earliestTime,
@@ -21,7 +22,8 @@ public record ArchiveContents(
         List<String> problems,
         long sizeBytes,
         int rangeCount,
-        int rangeWithBaseCount) {
+        int rangeWithBaseCount,
+        long lastHoleEndMicros) {
     /** The times from {@code from} to {@code to}, both included. */
     public record Period(String from, String to) {}
 
@@ -36,7 +38,11 @@ public record ArchiveContents(
                 catalog.getProblems(),
                 catalog.countBytes(),
                 rangeCount,
-                rangeCount - catalog.findRangesNeedingBase(0, nowMicros).cardinality());
+                rangeCount - catalog.findRangesNeedingBase(0, nowMicros).cardinality(),
+                catalog.rangeLogs.stream()
+                        .mapToLong(RangeLog::findLastHoleEndMicros)
+                        .max()
+                        .orElseThrow());
     }
 
     /** The age of the latest restorable time at the date {@code calendarMicros}, or null if there is none. */

@@ -81,6 +81,11 @@ public final class Catalog {
                 .findFirst();
     }
 
+    /** The cluster time at which the log of {@code range} starts, or {@link Long#MAX_VALUE} if it is empty. */
+    public long findLogStartMicros(int range) {
+        return rangeLogs.get(range).findStartMicros();
+    }
+
     public CalendarMap getCalendar() {
         return calendar;
     }

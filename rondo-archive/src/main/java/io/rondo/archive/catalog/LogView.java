@@ -11,6 +11,7 @@ import io.rondo.protocol.archive.LogEntry;
 import io.rondo.protocol.txn.LogInterval;
 import io.rondo.protocol.txn.Timestamp;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -47,6 +48,13 @@ public final class LogView {
         long getEndMicros();
 
         void addEntries(List<LogEntry> entries);
+    }
+
+    private record EntryList(long getEndMicros, List<LogEntry> entries) implements EntrySink {
+        @Override
+        public synchronized void addEntries(List<LogEntry> added) {
+            entries.addAll(added);
+        }
     }
 
     private final Archive archive;
@@ -87,8 +95,20 @@ public final class LogView {
                 .orElseThrow();
     }
 
-    /** Empty if the log of {@code ranges} ends at {@link #findEndMicros} only because an upload may still be on its way. */
-    public Optional<Gap> findGap(int[] ranges) {
+    /** Whether the log of {@code ranges} continues after a hole at {@link #findEndMicros}. An upload may still fill it. */
+    public boolean endsAtHole(int[] ranges) {
+        long endMicros = findEndMicros(ranges);
+        return IntStream.of(ranges)
+                .mapToObj(this::getCoverage)
+                .anyMatch(coverage -> coverage.endMicros() == endMicros && coverage.resumptionMicros() != null);
+    }
+
+    /**
+     * Empty if the log of {@code ranges} ends at {@link #findEndMicros} only because an upload may still be on its way.
+     *
+     * @param waitedMicros how long the log has not grown while the reader has waited at a hole. That of a stopped archive never does.
+     */
+    public Optional<Gap> findGap(int[] ranges, long waitedMicros) {
         List<Coverage> sorted = IntStream.of(ranges)
                 .mapToObj(this::getCoverage)
                 .sorted(Comparator.comparingLong(Coverage::endMicros))
@@ -111,10 +131,16 @@ public final class LogView {
                 gap = new Gap(gap == null ? coverage.range() : gap.range(), reachedMicros);
             }
         }
-        boolean isOverdue = isBlocked || (gap != null && endMicros < logEndMicros - Catalog.GAP_AGE_MICROS);
+        boolean isOverdue =
+                isBlocked || (gap != null && endMicros < logEndMicros + waitedMicros - Catalog.GAP_AGE_MICROS);
         return isOverdue
                 ? Optional.of(gap != null ? gap : new Gap(sorted.getFirst().range(), null))
                 : Optional.empty();
+    }
+
+    /** The highest cluster time of any interval. */
+    public long getLogEndMicros() {
+        return logEndMicros;
     }
 
     /** A message for each segment that is known to be missing or damaged. */
@@ -138,6 +164,14 @@ public final class LogView {
                         Collectors.mapping(LogInterval.Link::part, Collectors.toList())));
         var _ = ParallelRequests.sendAll(
                 partsBySegment.entrySet(), segment -> readSegment(segment.getKey(), segment.getValue(), sink));
+    }
+
+    /** The entries of one small range between two cluster times, in commit order. */
+    public List<LogEntry> readRange(int range, long fromMicros, long toMicros) throws IOException {
+        EntryList sink = new EntryList(toMicros, new ArrayList<>());
+        readEntries(new int[] {range}, fromMicros, sink);
+        sink.entries().sort(Comparator.comparing(LogEntry::timestamp));
+        return sink.entries();
     }
 
     /** Returns false if the end of {@code sink} has fallen below all {@code parts}. */

@@ -66,6 +66,18 @@ final class RangeLog {
         return holes;
     }
 
+    /** The cluster time at which the last hole of the log ends, or 0 if it has none. It includes a log that starts too late for the oldest base copy. */
+    long findLastHoleEndMicros() {
+        boolean hasHole = runs.size() > 1
+                || (!bases.isEmpty() && !listHolesAfter(bases.getFirst()).isEmpty());
+        return hasHole ? runs.getLast().getFirstClusterMicros() : 0;
+    }
+
+    /** The cluster time at which the first interval starts, or {@link Long#MAX_VALUE} if there is none. */
+    long findStartMicros() {
+        return runs.isEmpty() ? Long.MAX_VALUE : runs.getFirst().getFirstClusterMicros();
+    }
+
     /** Starts at the newest base copy that can restore {@code pointMicros}. */
     Optional<RangePlan> createPlan(long pointMicros) {
         return bases.reversed().stream()

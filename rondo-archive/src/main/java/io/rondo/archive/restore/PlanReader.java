@@ -8,6 +8,7 @@ import io.rondo.archive.format.ObjectReader;
 import io.rondo.archive.format.WriteSource;
 import io.rondo.archive.store.ObjectStore;
 import io.rondo.protocol.archive.LogEntry;
+import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Write;
 import io.rondo.protocol.txn.LogInterval;
 import io.rondo.protocol.txn.Timestamp;
@@ -15,7 +16,9 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /** Reads what the plans of a few nearby ranges name. Those share most of their segments and blocks. */
@@ -27,6 +30,16 @@ public final class PlanReader {
     private final long pointMicros;
     private final Set<Integer> ranges;
     private final Map<String, ObjectReader> segmentReaders = new HashMap<>();
+
+    /** The rows of one small range at {@code pointMicros}. */
+    public static NavigableMap<byte[], byte[]> readRows(Archive archive, RangePlan plan, long pointMicros)
+            throws IOException, InterruptedException {
+        PlanReader reader = new PlanReader(archive, List.of(plan), pointMicros);
+        NavigableMap<byte[], byte[]> rows = new TreeMap<>(Keys.ORDER);
+        reader.readBase(plan, write -> write.applyTo(rows));
+        reader.readLog(plan, write -> write.applyTo(rows));
+        return rows;
+    }
 
     public PlanReader(Archive archive, List<RangePlan> plans, long pointMicros) {
         this.archive = archive;

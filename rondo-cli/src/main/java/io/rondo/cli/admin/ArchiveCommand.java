@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -87,7 +88,7 @@ final class ArchiveCommand {
         }
         client.runOperation(target.getAddress(), "archive/start", options);
         spec.commandLine().getErr().println("The archive has started, and continues if you interrupt this command.");
-        waitUntilCurrent(client, target.getAddress(), START_TIMEOUT);
+        waitUntilCurrent(client, target.getAddress(), START_TIMEOUT, false);
         printReport(target, ArchiveReport.collect(client, target.getAddress()));
     }
 
@@ -102,7 +103,7 @@ final class ArchiveCommand {
         AdminClient client = target.createClient();
         if (!isForced && ArchiveReport.fetchStatus(client, target.getAddress()).config() != null) {
             try {
-                waitUntilCurrent(client, target.getAddress(), STOP_TIMEOUT);
+                waitUntilCurrent(client, target.getAddress(), STOP_TIMEOUT, true);
             } catch (CommandException e) {
                 throw new CommandException(e.getMessage() + "; pass --force to stop without the latest writes", e);
             }
@@ -134,7 +135,7 @@ final class ArchiveCommand {
         }
     }
 
-    private void waitUntilCurrent(AdminClient client, Address contact, Duration timeout)
+    private void waitUntilCurrent(AdminClient client, Address contact, Duration timeout, boolean needsWholeLog)
             throws IOException, InterruptedException {
         Instant now =
                 Instant.EPOCH.plus(ArchiveReport.fetchStatus(client, contact).calendarMicros(), ChronoUnit.MICROS);
@@ -146,7 +147,8 @@ final class ArchiveCommand {
                     if (!report.isRunning()) {
                         throw new CommandException("another command has stopped the archive");
                     }
-                    return report.findWaitReason(now);
+                    Optional<String> reason = report.findWaitReason(now);
+                    return reason.isEmpty() && needsWholeLog ? report.findPendingUpload(client, contact) : reason;
                 },
                 timeout,
                 spec.commandLine().getErr());

@@ -10,6 +10,7 @@ import io.rondo.membership.state.Address;
 import io.rondo.protocol.ring.ArchiveConfig;
 import io.rondo.server.admin.ClusterStatus;
 import io.rondo.server.archive.ArchiverStatus;
+import io.rondo.server.archive.UploadBacklog;
 import io.rondo.server.backup.TimeShift;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -99,6 +100,29 @@ record ArchiveReport(
                                 .formatted(contents.rangeWithBaseCount(), contents.rangeCount())
                         : "waiting for the log to reach " + time;
         return Optional.of(errors.isEmpty() ? progress : progress + "; " + errors.getFirst());
+    }
+
+    /**
+     * Empty once the log has no hole that a node may still fill, and otherwise the node to wait for. A later base copy makes a time restorable
+     * although such a hole precedes it.
+     */
+    Optional<String> findPendingUpload(AdminClient client, Address contact) throws IOException {
+        if (contents == null || contents.lastHoleEndMicros() == 0) {
+            return Optional.empty();
+        }
+        for (ClusterStatus.Member member : client.getClusterStatus(contact).nodes()) {
+            String reason = "the log has a hole, which node " + member.id() + " may still fill";
+            try {
+                if (client.sendQuery(member.getAdminAddress(), "archive/backlog", UploadBacklog.class)
+                                .oldestMicros()
+                        < contents.lastHoleEndMicros()) {
+                    return Optional.of(errors.isEmpty() ? reason : reason + "; " + errors.getFirst());
+                }
+            } catch (IOException e) {
+                return Optional.of(reason + "; " + e.getMessage());
+            }
+        }
+        return Optional.empty();
     }
 
     void print(PrintWriter output) {

@@ -123,9 +123,11 @@ public final class MoveDriver {
             scheduleRound();
             return;
         }
-        List<Node> holders = state.topology().placements().stream()
+        IntStream movingIds = state.topology().placements().stream()
                 .filter(placement -> placement.phase() != Placement.Phase.STABLE)
-                .flatMapToInt(placement -> IntStream.concat(placement.source().stream(), placement.target().stream()))
+                .flatMapToInt(placement -> IntStream.concat(placement.source().stream(), placement.target().stream()));
+        List<Node> holders = IntStream.concat(
+                        movingIds, state.listUploadingLeavers().stream().mapToInt(Node::id))
                 .distinct()
                 .filter(liveness::isUp)
                 .mapToObj(state::getNode)

@@ -182,7 +182,7 @@ final class MoveRules {
         }
     }
 
-    /** Activates the joiners that have all of their ranges, and deletes the leavers that have none. */
+    /** Activates the joiners that have all of their ranges, and deletes the leavers that have neither a range nor a part of the archive's log. */
     private void advanceNodes() {
         BitSet holders = new BitSet();
         BitSet incompleteNodes = new BitSet();
@@ -191,6 +191,12 @@ final class MoveRules {
             placement.source().union(placement.target()).stream().forEach(holders::set);
             Move.subtract(getGoal(range), placement.source()).forEach(incompleteNodes::set);
         }
+        // The join of a node that is down is cancelled without it. A node that is to be decommissioned must return, or
+        // be removed.
+        state.listUploadingLeavers().stream()
+                .filter(node -> !progress.hasAnswered(node.id())
+                        && (node.state() == NodeState.LEAVING || liveness.isUp(node.id())))
+                .forEach(node -> holders.set(node.id()));
         for (Node node : state.nodes()) {
             if (node.state() == NodeState.JOINING && !incompleteNodes.get(node.id())) {
                 editor.putNode(node.withState(NodeState.ACTIVE));

@@ -13,7 +13,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** Answers a driver's requests for the statuses of this node's moving ranges. */
+/**
+ * Answers a driver's requests for the statuses of this node's moving ranges. A node without ranges may have the only copy of some of the
+ * archive's log, so it answers only once it has uploaded that.
+ */
 public final class ProgressReporter {
     private static final int MAX_WAITING_DRIVERS = 16;
 
@@ -62,7 +65,15 @@ public final class ProgressReporter {
                                             .phase()
                                     != Placement.Phase.STABLE)
                             .toList();
-                    drivers.forEach(driver -> context.send(driver, new ProgressReply(state.getEpoch(), moving)));
+                    Runnable reply = () -> drivers.forEach(
+                            driver -> context.send(driver, new ProgressReply(state.getEpoch(), moving)));
+                    if (state.listUploadingLeavers().stream().anyMatch(node -> node.id() == context.getNodeId())) {
+                        context.host
+                                .listener()
+                                .runIfLogUploaded(() -> context.host.executor().execute(reply));
+                    } else {
+                        reply.run();
+                    }
                     answerDrivers();
                 }));
     }

@@ -3,6 +3,7 @@ package io.rondo.membership.change;
 import io.rondo.membership.message.ControlMessage.ProgressReply;
 import io.rondo.protocol.ring.NodeSet;
 import io.rondo.protocol.ring.RangeStatus;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -12,6 +13,7 @@ final class ReplicaProgress {
 
     private final int epoch;
     private final Map<Replica, RangeStatus> statuses = new HashMap<>();
+    private final BitSet answeringNodeIds = new BitSet();
 
     ReplicaProgress(int epoch) {
         this.epoch = epoch;
@@ -30,8 +32,13 @@ final class ReplicaProgress {
         if (reply.epoch() < epoch) {
             return false;
         }
+        answeringNodeIds.set(nodeId);
         reply.statuses().forEach(status -> statuses.put(new Replica(status.range(), nodeId), status));
         return true;
+    }
+
+    boolean hasAnswered(int nodeId) {
+        return answeringNodeIds.get(nodeId);
     }
 
     boolean hasRows(int range, int nodeId) {

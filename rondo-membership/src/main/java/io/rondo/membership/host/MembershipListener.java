@@ -30,6 +30,11 @@ public interface MembershipListener {
     /** This node has been deleted from the directory. It holds no range, and the host stops it. */
     void onRemoved();
 
+    /** Runs {@code action} on any thread if the archive's store has the whole log that this node, which holds no range, has kept for it. */
+    default void runIfLogUploaded(Runnable action) {
+        action.run();
+    }
+
     /** Passes on the status of this node's response to a client's write in this incarnation, at once or later, on the calling thread. */
     default void fetchResponseStatus(WriteOrigin origin, Consumer<ResponseStatus> callback) {
         callback.accept(ResponseStatus.SENT);

@@ -1,11 +1,16 @@
 package io.rondo.membership.register;
 
+import io.rondo.membership.message.Revision;
 import io.rondo.membership.state.Encoding;
 import io.rondo.protocol.api.Register;
+import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Row;
 import io.rondo.protocol.row.Span;
+import io.rondo.protocol.row.Write;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -23,6 +28,22 @@ public final class RegisterRows {
                         RegisterWrite.createKey(name, SNAPSHOT_VERSION),
                         Encoding.encode(RegisterCache.createSnapshot(values.apply(name))::writeTo)))
                 .toList();
+    }
+
+    /** The lowest version of the register {@code name} that {@code writes} store. */
+    public static OptionalLong findFirstVersion(RegisterName name, List<Write> writes) {
+        NavigableMap<byte[], byte[]> rows = new TreeMap<>(Keys.ORDER);
+        writes.stream().filter(Write.Put.class::isInstance).forEach(write -> write.applyTo(rows));
+        return RegisterWrite.decodeRows(RegisterWrite.createSpanAfter(name, 0).readFrom(rows)).stream()
+                .mapToLong(Revision::version)
+                .findFirst();
+    }
+
+    /** Removes {@code version} and all later ones from {@code rows}. Returns false if the remaining rows lack the preceding version. */
+    public static boolean removeVersionsFrom(RegisterName name, long version, NavigableMap<byte[], byte[]> rows) {
+        rows.subMap(RegisterWrite.createKey(name, version), true, RegisterWrite.createKey(name, SNAPSHOT_VERSION), true)
+                .clear();
+        return readValue(name, rows).version() == version - 1;
     }
 
     /** The newest value in {@code rows}, which are those of the partition and the earlier result of {@link #createSnapshotRows}. */

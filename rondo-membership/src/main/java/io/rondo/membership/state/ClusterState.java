@@ -96,6 +96,17 @@ public record ClusterState(
                 && Move.countRemaining(topology.placements(), plan.goals()) == 0;
     }
 
+    /** The nodes that hold no range, and leave by request while an archive runs. They stay until they have uploaded their part of its log. */
+    public List<Node> listUploadingLeavers() {
+        return nodes.stream()
+                .filter(node -> topology.archive() != null
+                        && (node.state() == NodeState.LEAVING || node.state() == NodeState.CANCELLED))
+                .filter(node -> topology.placements().stream()
+                        .noneMatch(placement -> placement.source().contains(node.id())
+                                || placement.target().contains(node.id())))
+                .toList();
+    }
+
     /** Whether a member, or a node that still drains, last registered with a release before {@code release}. */
     public boolean hasReleaseBefore(int release) {
         return drainingRelease.orElse(release) < release

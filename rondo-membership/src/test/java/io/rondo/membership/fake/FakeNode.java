@@ -51,6 +51,9 @@ public final class FakeNode implements FileStore, SystemClock, MembershipListene
     /** Whether the kernel counts suspensions. It does not if a hypervisor pauses the machine. */
     public boolean countsSuspensions;
 
+    /** Whether the archive's store lacks a part of the log that this node has. */
+    public boolean hasSpooledLog;
+
     public boolean isRemoved;
     /** Keeps the node running after its removal. */
     public boolean isDraining;
@@ -224,6 +227,13 @@ public final class FakeNode implements FileStore, SystemClock, MembershipListene
     public void onLivenessChange(Node node, boolean isUp) {
         if (!isUp || !livenessEvents.isEmpty()) {
             livenessEvents.add(node.id() + (isUp ? " up" : " down"));
+        }
+    }
+
+    @Override
+    public void runIfLogUploaded(Runnable action) {
+        if (!hasSpooledLog) {
+            action.run();
         }
     }
 

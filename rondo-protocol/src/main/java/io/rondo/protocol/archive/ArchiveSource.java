@@ -144,6 +144,11 @@ public final class ArchiveSource {
         }
     }
 
+    /** See {@link ArchiveBacklog#findOldestUnsealedMicros}. */
+    public long findOldestUnsealedMicros() {
+        return backlog.findOldestUnsealedMicros();
+    }
+
     public void onArchived(Archived message) {
         markSealed(message.epoch(), List.of(message.interval()));
     }

@@ -9,6 +9,7 @@ import io.rondo.protocol.txn.LogInterval;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -83,6 +84,20 @@ public final class ArchiveBacklog {
             }
         }
         return intervals;
+    }
+
+    /** The lowest cluster time of an interval that this engine may still seal, or {@link Long#MAX_VALUE}. A replica that lags may never fill its open one. */
+    public long findOldestUnsealedMicros() {
+        return IntStream.of(listRanges())
+                .boxed()
+                .flatMap(index -> {
+                    RangeState range = indexes.rangesByIndex[index];
+                    return (range != null && range.isCurrent() ? getIntervals(index) : listFinalIntervals(index))
+                            .stream();
+                })
+                .mapToLong(LogInterval::getFirstClusterMicros)
+                .min()
+                .orElse(Long.MAX_VALUE);
     }
 
     /** Releases the outcomes of {@code sealed}, which the archive or this node's spool has. */

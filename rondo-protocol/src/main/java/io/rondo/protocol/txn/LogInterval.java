@@ -144,6 +144,11 @@ public record LogInterval(int range, int lossEpoch, Bound from, Bound to) {
         return from.getLowestMicros();
     }
 
+    /** {@link #fromMicros} as a cluster time. */
+    public long getFirstClusterMicros() {
+        return Timestamp.toClusterMicros(fromMicros());
+    }
+
     /** The highest end of a token. */
     public long toMicros() {
         return to.getHighestMicros();

@@ -24,6 +24,7 @@ import io.rondo.server.archive.ArchiveMetrics;
 import io.rondo.server.archive.ArchiveService;
 import io.rondo.server.backup.BackupMetadata;
 import io.rondo.server.backup.BackupService;
+import io.rondo.server.backup.BlockingCalls;
 import io.rondo.server.backup.DrainRequest;
 import io.rondo.server.backup.HoldRequest;
 import io.rondo.server.backup.LeaseRequest;
@@ -182,6 +183,8 @@ public final class AdminApi {
             case "POST /admin/restore/finish-table" ->
                 runArchiveRestore(service -> service.finishTable(parseBody(body, FinishTableRequest.class)));
             case "GET /admin/archive/node" -> runArchiveOperation(ArchiveService::getStatus);
+            case "GET /admin/archive/backlog" ->
+                runArchiveOperation(service -> BlockingCalls.awaitResult(service.fetchBacklog()));
             case "GET /admin/archive/contents" -> runArchiveOperation(ArchiveService::readContents);
             case "POST /admin/archive/create" ->
                 runArchiveOperation(service -> service.createArchive(parseBody(body, ArchiveConfig.Options.class)));

@@ -19,7 +19,9 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -110,6 +112,21 @@ public final class ArchiveService {
                 membership.getClock().getCalendarMicros(),
                 current == null ? 0 : current.spool.getByteCount(),
                 current == null ? Optional.ofNullable(startError).stream().toList() : current.listErrors());
+    }
+
+    /** Does not block. An interval passes from an engine to the spool, so it reads them in that order. */
+    public CompletableFuture<UploadBacklog> fetchBacklog() {
+        Archiver current = archiver;
+        if (current == null) {
+            return CompletableFuture.completedFuture(
+                    findConfig() == null ? UploadBacklog.EMPTY : UploadBacklog.UNKNOWN);
+        }
+        return engines.query(engine -> engine.getArchiveSource().findOldestUnsealedMicros())
+                // A change of the options replaces the archiver and its view of the spool.
+                .thenApply(unsealedMicros -> current != archiver
+                        ? UploadBacklog.UNKNOWN
+                        : new UploadBacklog(
+                                Math.min(Collections.min(unsealedMicros), current.spool.findOldestMicros())));
     }
 
     /** Lists the store, and returns the {@link ArchiveContents} or a refusal. */

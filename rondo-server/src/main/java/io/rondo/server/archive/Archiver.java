@@ -72,7 +72,7 @@ final class Archiver {
                 .toList();
     }
 
-    /** Seals and uploads what is due. A node that leaves the cluster may have the only copy of some intervals. */
+    /** Seals and uploads what is due, so that the log has no hole while this node is stopped. */
     void flush() throws InterruptedException {
         runTask("seal", () -> logWriter.sealIntervals(System.nanoTime()));
         long deadlineNanos = System.nanoTime() + FLUSH_TIMEOUT.toNanos();

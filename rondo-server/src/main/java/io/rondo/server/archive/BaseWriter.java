@@ -20,6 +20,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
@@ -61,9 +62,13 @@ final class BaseWriter {
     /** A range that fails does not keep the others from their copies. */
     void writeRequestedBases() throws IOException, InterruptedException {
         BaseRequests requests = BaseRequests.read(context.archive());
+        // The change feed needs only the copy of the metadata range.
         List<Callable<Long>> tasks = requests.ranges().stream()
                 .filter(range -> finishedMicros.get(range) < requests.surveyMicros())
-                .<Callable<Long>>mapToObj(range -> () -> writeBase(range))
+                .boxed()
+                .sorted(Comparator.comparing(
+                        range -> range != context.archive().getRanges().getMetadataRange()))
+                .<Callable<Long>>map(range -> () -> writeBase(range))
                 .toList();
         long startNanos = System.nanoTime();
         long byteCount = 0;

@@ -30,10 +30,13 @@ final class Spool {
     /** Stands for the slashes of a key in the name of its file. */
     private static final char SEPARATOR = '_';
 
+    /** @param fromMicros no interval of {@code object} starts at an earlier cluster time */
+    private record SealedSegment(ObjectStore.StoredObject object, long fromMicros) {}
+
     private final Archive archive;
     private final Path directory;
     private final String stream;
-    private final Queue<ObjectStore.StoredObject> segments = new ConcurrentLinkedQueue<>();
+    private final Queue<SealedSegment> segments = new ConcurrentLinkedQueue<>();
     private final AtomicLong byteCount = new AtomicLong();
     private long nextSequence;
 
@@ -47,7 +50,7 @@ final class Spool {
             for (Path file : files.sorted().toList()) {
                 String key = file.getFileName().toString().replace(SEPARATOR, '/');
                 if (SegmentKey.tryParse(key).isPresent()) {
-                    enqueueSegment(key);
+                    enqueueSegment(key, 0);
                 } else {
                     Files.delete(file);
                 }
@@ -57,6 +60,11 @@ final class Spool {
 
     long getByteCount() {
         return byteCount.get();
+    }
+
+    /** A cluster time before which the spool has no interval, or {@link Long#MAX_VALUE} if it is empty. */
+    long findOldestMicros() {
+        return segments.stream().mapToLong(SealedSegment::fromMicros).min().orElse(Long.MAX_VALUE);
     }
 
     void addSegment(Map<LogInterval, byte[]> contentsByInterval, ClockSample clockSample, Runnable pacer)
@@ -74,7 +82,12 @@ final class Spool {
         }
         DurableFiles.move(temporaryFile, getFile(key));
         nextSequence++;
-        enqueueSegment(key);
+        enqueueSegment(
+                key,
+                contentsByInterval.keySet().stream()
+                        .mapToLong(LogInterval::getFirstClusterMicros)
+                        .min()
+                        .orElseThrow());
     }
 
     /**
@@ -84,10 +97,11 @@ final class Spool {
      */
     @Nullable
     List<LogInterval> uploadOldestSegment(Runnable pacer) throws IOException {
-        ObjectStore.StoredObject segment = segments.peek();
-        if (segment == null) {
+        SealedSegment oldest = segments.peek();
+        if (oldest == null) {
             return null;
         }
+        ObjectStore.StoredObject segment = oldest.object();
         archive.checkPresence();
         Path file = getFile(segment.key());
         byte[] contents = DurableFiles.exists(file) ? Files.readAllBytes(file) : new byte[0];
@@ -103,10 +117,10 @@ final class Spool {
         return index.listIntervals();
     }
 
-    private void enqueueSegment(String key) throws IOException {
+    private void enqueueSegment(String key, long fromMicros) throws IOException {
         long size = Files.size(getFile(key));
         byteCount.addAndGet(size);
-        segments.add(new ObjectStore.StoredObject(key, size));
+        segments.add(new SealedSegment(new ObjectStore.StoredObject(key, size), fromMicros));
     }
 
     private void removeSegment(ObjectStore.StoredObject segment) throws IOException {

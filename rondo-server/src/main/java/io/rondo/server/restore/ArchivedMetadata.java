@@ -8,13 +8,10 @@ import io.rondo.membership.register.RegisterName;
 import io.rondo.membership.register.RegisterRows;
 import io.rondo.membership.state.ClusterState;
 import io.rondo.membership.state.ClusterStateCodec;
-import io.rondo.protocol.row.Keys;
 import io.rondo.server.backup.BackupMetadata;
 import io.rondo.server.backup.BackupService;
 import java.io.IOException;
-import java.util.List;
 import java.util.NavigableMap;
-import java.util.TreeMap;
 
 /** The schema, the roles and the clock gaps of an archive. They are rows of the metadata range, so each point has its own version. */
 public final class ArchivedMetadata {
@@ -23,10 +20,7 @@ public final class ArchivedMetadata {
     public static BackupMetadata readMetadata(Archive archive, Catalog catalog, long pointMicros)
             throws IOException, InterruptedException {
         RangePlan plan = catalog.createPlan(archive.getRanges().getMetadataRange(), pointMicros);
-        PlanReader reader = new PlanReader(archive, List.of(plan), pointMicros);
-        NavigableMap<byte[], byte[]> rows = new TreeMap<>(Keys.ORDER);
-        reader.readBase(plan, write -> write.applyTo(rows));
-        reader.readLog(plan, write -> write.applyTo(rows));
+        NavigableMap<byte[], byte[]> rows = PlanReader.readRows(archive, plan, pointMicros);
         ClusterState state = ClusterStateCodec.decode(RegisterRows.readValue(RegisterName.CLUSTER, rows));
         return new BackupMetadata(
                 archive.getRanges().dataRangeCount(),
