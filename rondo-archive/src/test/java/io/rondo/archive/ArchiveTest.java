@@ -31,6 +31,7 @@ import io.rondo.protocol.row.Write;
 import io.rondo.protocol.txn.Bound;
 import io.rondo.protocol.txn.LogInterval;
 import io.rondo.protocol.txn.Timestamp;
+import io.rondo.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -362,6 +363,62 @@ class ArchiveTest {
                 .isEqualTo(Instant.ofEpochSecond(1030).toString());
     }
 
+    /** W247. The step is longer than the lifetime of a hold. */
+    @Test
+    void stepOfTheClockCountsTowardNeitherRetentionNorHolds() throws Exception {
+        RestoreHolds holds = writeTwoBases();
+        assertThat(holds.addHold(CLUSTER_ID, 22 * SECOND, loadCatalog())).isTrue();
+        int stepSeconds = 1_000_000;
+        calendarOffsetMicros = -stepSeconds * SECOND;
+        writeSegment(
+                1, 30 + stepSeconds, 40 + stepSeconds, Bound.of(30 * SECOND), Bound.of((40 + stepSeconds) * SECOND));
+        writeBases(31 + stepSeconds, 32 + stepSeconds);
+
+        holds.deleteExpiredObjects(loadCatalog(), 25 * SECOND);
+        assertRestorable(15, 30);
+
+        holds.deleteExpiredObjects(loadCatalog(), SECOND);
+        assertThat(loadCatalog().getWindows().getFirst().firstMicros()).isEqualTo(22 * SECOND);
+    }
+
+    /** W251: cluster time slews by 1 ms a second, and the nodes sample it in turn. */
+    @Test
+    void mergesAndRetentionChangeNoDate() throws Exception {
+        writeBases(10, 12);
+        writeBases(45, 47);
+        for (int second = 10; second < 10 + 3 * SegmentMerger.FAN_IN; second++) {
+            calendarOffsetMicros = 2 * SECOND - 1000L * second + 700L * (second % 3);
+            writeSegment(1 + second % 3, second, second + 1);
+        }
+        List<Long> points = resolvePoints(50, 100);
+
+        new RestoreHolds(archive).deleteExpiredObjects(loadCatalog(), 0);
+        assertThat(resolvePoints(50, 100)).isEqualTo(points);
+
+        for (int second = 106; second < 150; second++) {
+            writeSegment(1 + second % 3, second, second + 1);
+        }
+        for (int nodeId = 1; nodeId <= 3; nodeId++) {
+            new SegmentMerger(archive, directory.resolve("merge"), () -> {}).mergeSegments(nodeId, Long.MAX_VALUE);
+        }
+        assertThat(Retention.findMergedSegments(loadCatalog())).isNotEmpty();
+        assertThat(resolvePoints(50, 100)).isEqualTo(points);
+    }
+
+    /** W251, open: the second node has seen a change of the offset first, and uploads that late. */
+    @Test
+    void lateUploadChangesNoDate() throws Exception {
+        writeBases(10, 12);
+        writeSegment(1, 10, 20);
+        calendarOffsetMicros = 10_000;
+        writeSegment(1, 20, 30);
+        List<Long> points = resolvePoints(15, 25);
+
+        writeSegment(2, 19, 20);
+
+        KnownBug.expectFailure("W251", () -> assertThat(resolvePoints(15, 25)).isEqualTo(points));
+    }
+
     @Test
     void otherClusterAndOtherKeyAreRefused() throws IOException {
         assertThatThrownBy(() -> Archive.openForCluster(getLocation(), "", new UUID(3, 4), RANGES)
@@ -377,6 +434,15 @@ class ArchiveTest {
         Archive.openForCluster(location, keyFile, CLUSTER_ID, RANGES).createIfAbsent();
         assertThatThrownBy(() -> Archive.openExisting(location, "")).hasMessageContaining("is encrypted;");
         assertThatThrownBy(() -> Archive.openExisting(location, otherKeyFile)).hasMessageContaining("another key");
+    }
+
+    private List<Long> resolvePoints(int firstSecond, int lastSecond) throws IOException {
+        Catalog catalog = loadCatalog();
+        List<Long> points = new ArrayList<>();
+        for (long millis = firstSecond * 1000L; millis <= lastSecond * 1000L; millis += 500) {
+            points.add(catalog.resolvePoint(Instant.ofEpochMilli(millis)));
+        }
+        return points;
     }
 
     private RestoreHolds writeTwoBases() throws IOException {

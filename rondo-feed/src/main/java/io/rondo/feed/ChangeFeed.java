@@ -67,9 +67,7 @@ public final class ChangeFeed implements AutoCloseable {
                             catalog.getProblems().stream().limit(1))
                     .collect(Collectors.joining("; ")));
         }
-        OptionalLong timeMicros = time == null
-                ? OptionalLong.empty()
-                : OptionalLong.of(catalog.getCalendar().toClusterMicros(time));
+        OptionalLong timeMicros = time == null ? OptionalLong.empty() : OptionalLong.of(catalog.resolvePoint(time));
         if (cursor != null && cursor.micros() < timeMicros.orElse(0)) {
             cursor = null;
         }

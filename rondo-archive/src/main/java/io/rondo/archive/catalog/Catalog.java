@@ -1,7 +1,6 @@
 package io.rondo.archive.catalog;
 
 import io.rondo.archive.format.BaseKey;
-import io.rondo.archive.format.ClockSample;
 import io.rondo.archive.store.ObjectStore;
 import io.rondo.protocol.ring.Ranges;
 import java.io.IOException;
@@ -60,8 +59,7 @@ public final class Catalog {
                 .map(RangeLog::listWindows)
                 .reduce(Window::intersectAll)
                 .orElseThrow();
-        calendar = new CalendarMap(
-                ClockSample.selectChanges(segments.stream().flatMap(segment -> segment.clockSamples().stream())));
+        calendar = CalendarMap.fromSegments(segments);
     }
 
     /** The points to which the whole cluster can be restored, in ascending order. */

@@ -1,7 +1,6 @@
 package io.rondo.archive.catalog;
 
 import io.rondo.archive.format.Archive;
-import io.rondo.archive.format.ClockSample;
 import io.rondo.archive.format.ExtentCodec;
 import io.rondo.archive.format.ObjectIndex;
 import io.rondo.archive.format.ObjectReader;
@@ -79,8 +78,7 @@ public final class LogView {
         coverages = IntStream.range(0, archive.getRanges().getCount())
                 .mapToObj(range -> computeCoverage(range, fromMicros))
                 .toList();
-        calendar = new CalendarMap(
-                ClockSample.selectChanges(segments.stream().flatMap(segment -> segment.clockSamples().stream())));
+        calendar = CalendarMap.fromSegments(segments);
     }
 
     public Coverage getCoverage(int range) {

@@ -50,23 +50,27 @@ public final class RestoreHolds {
     /** Deletes the objects that neither a point of the retention period nor a held point needs. */
     public void deleteExpiredObjects(Catalog catalog, long retentionMicros) throws IOException {
         long latestMicros = getLatestMicros(catalog);
-        long periodMicros = Math.max(retentionMicros, latestMicros - findFirstHeldPoint(latestMicros));
+        long periodMicros = latestMicros
+                - Math.min(
+                        catalog.getCalendar().subtractPeriod(latestMicros, retentionMicros),
+                        findFirstHeldPoint(catalog));
         List<String> keys = Retention.findExpiredObjects(catalog, periodMicros);
         if (keys.isEmpty()) {
             return;
         }
         long cutoffMicros = Retention.findFirstRetainedPoint(catalog, periodMicros);
         raiseCutoff(cutoffMicros);
-        if (findFirstHeldPoint(latestMicros) >= cutoffMicros) {
+        if (findFirstHeldPoint(catalog) >= cutoffMicros) {
             archive.deleteObjects(keys);
         }
     }
 
     /** Also deletes the expired holds. */
-    private long findFirstHeldPoint(long latestMicros) throws IOException {
-        long firstMicros = latestMicros;
+    private long findFirstHeldPoint(Catalog catalog) throws IOException {
+        long firstMicros = getLatestMicros(catalog);
+        long minExpiryMicros = catalog.getCalendar().subtractPeriod(firstMicros, LIFETIME_MICROS) + LIFETIME_MICROS;
         for (Matcher hold : listKeys(HOLD_PREFIX, HOLD_KEY)) {
-            if (Long.parseLong(hold.group(2)) < latestMicros) {
+            if (Long.parseLong(hold.group(2)) < minExpiryMicros) {
                 archive.getStore().delete(hold.group());
             } else {
                 firstMicros = Math.min(firstMicros, Long.parseLong(hold.group(1)));
