@@ -9,14 +9,15 @@ import io.rondo.cli.backup.RestoreRecord.Definition;
 import io.rondo.cql.Murmur3Partitioner;
 import io.rondo.cql.horizon.Horizon;
 import io.rondo.cql.row.Partition;
+import io.rondo.cql.schema.Index;
 import io.rondo.cql.schema.Schema;
 import io.rondo.cql.schema.Table;
+import io.rondo.cql.schema.TableRestore;
 import io.rondo.membership.state.Address;
 import io.rondo.protocol.ring.Ranges;
 import io.rondo.server.backup.BackupMetadata;
 import io.rondo.server.backup.RowBatcher;
 import io.rondo.server.backup.TimeShift;
-import io.rondo.server.restore.FinishTableRequest;
 import io.rondo.server.restore.JobRequest;
 import io.rondo.server.restore.JobRequest.Mode;
 import io.rondo.server.restore.JobResult;
@@ -32,6 +33,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
@@ -94,8 +96,9 @@ public final class ArchiveRestore implements AutoCloseable {
         Definition definition = record.findDefinition(this::hasSameTime);
         if (hasSchema
                 && (definition == null || !snapshot.metadata().decodeSchema().isRestoring())) {
-            throw new IOException(
-                    "the cluster has or had a schema; restore into a newly created cluster, or pass --table");
+            throw new IOException("the cluster has or had a schema"
+                    + (definition == null ? "" : ", and its restore as of " + definition.time() + " has finished")
+                    + "; restore into a newly created cluster, or pass --table");
         }
         ArchivePoint point = openPoint(definition);
         try (PointHold hold =
@@ -134,11 +137,7 @@ public final class ArchiveRestore implements AutoCloseable {
             throws IOException, InterruptedException {
         RestoreTarget target = new RestoreTarget(client, contact);
         Schema liveSchema = target.readSnapshot().metadata().decodeSchema();
-        Table existing = findTable(liveSchema, tables.target());
-        Definition definition = existing != null && RestoredTables.isIncomplete(existing)
-                ? new RestoreRecord(target, existing.id(), archive.getClusterId(), tables.computeDigest())
-                        .findDefinition(this::hasSameTime)
-                : null;
+        Definition definition = findResumedTable(target, liveSchema, tables);
         ArchivePoint point = openPoint(definition);
         try (PointHold hold =
                 new PointHold(point, target.clusterId + "/" + tables.target(), definition != null, runner.progress())) {
@@ -148,8 +147,14 @@ public final class ArchiveRestore implements AutoCloseable {
                 throw new IOException("table " + tables.source() + " did not exist at " + formatTime(point));
             }
             List<byte[]> partitionKeys = tables.serializePartitionKeys(source);
-            TableRequest request =
-                    tables.createRequest(metadata, definition == null ? formatTime(point) : definition.time());
+            TableRequest request = tables.createRequest(
+                    metadata,
+                    new TableRestore(
+                            archive.getClusterId(),
+                            point.micros,
+                            definition == null ? formatTime(point) : definition.time(),
+                            tables.computeDigest(),
+                            false));
             try {
                 var _ = RestoredTables.createTable(liveSchema, request, 0);
             } catch (IllegalArgumentException e) {
@@ -161,34 +166,69 @@ public final class ArchiveRestore implements AutoCloseable {
             }
             hold.setTargetIncomplete(true);
             target.sendStep(0, "create-table", request);
+            Summary summary;
+            Table table;
             try {
                 RestoreTarget.Snapshot snapshot = target.readSnapshot();
-                Table table = findTable(snapshot.metadata().decodeSchema(), tables.target());
-                if (table == null) {
-                    throw new IOException("table " + tables.target() + " was dropped");
+                Schema schema = snapshot.metadata().decodeSchema();
+                table = findTable(schema, tables.target());
+                TableRestore restore = table == null ? null : schema.findRestore(table);
+                if (table == null || restore == null) {
+                    throw new IOException(
+                            "table " + tables.target() + " was dropped, or another command has finished it");
                 }
                 RestoreRecord record =
                         new RestoreRecord(target, table.id(), archive.getClusterId(), tables.computeDigest());
-                definition = saveDefinition(record, point, metadata, snapshot);
-                Summary summary = writeRows(
-                        record,
-                        point,
-                        new RowSelection(Set.of(source.id()), table.id(), partitionKeys),
-                        definition,
-                        null);
-                target.sendStep(0, "finish-table", new FinishTableRequest(table.id()));
+                summary = restore.hasAllRows()
+                        ? new Summary(archive.getClusterId(), restore.time(), 0)
+                        : writeRows(
+                                record,
+                                point,
+                                new RowSelection(Set.of(source.id()), table.id(), partitionKeys),
+                                saveDefinition(record, point, metadata, snapshot),
+                                null);
+                table = target.finishTable(runner, snapshot, table.id());
                 hold.setTargetIncomplete(false);
-                target.drainRanges(runner, snapshot);
-                return summary;
             } catch (IOException e) {
                 throw RestoreRecord.createResumableFailure(e);
             }
+            checkIndexes(source, table);
+            return summary;
         }
     }
 
     @Override
     public void close() {
         archive.close();
+    }
+
+    /** The schema has the identity of the restore from the creation of its table on. The result has no shifts. */
+    private @Nullable Definition findResumedTable(RestoreTarget target, Schema liveSchema, TableSelection tables)
+            throws IOException {
+        Table existing = findTable(liveSchema, tables.target());
+        TableRestore restore = existing == null ? null : liveSchema.findRestore(existing);
+        return existing == null || restore == null
+                ? null
+                : new RestoreRecord(target, existing.id(), archive.getClusterId(), tables.computeDigest())
+                        .checkDefinition(
+                                new Definition(
+                                        restore.sourceClusterId(),
+                                        restore.time(),
+                                        restore.pointMicros(),
+                                        new TreeMap<>(),
+                                        restore.selectionDigest()),
+                                this::hasSameTime);
+    }
+
+    /** A build removes a unique index if it finds duplicates, which a recovery with data loss can leave in the source. */
+    private static void checkIndexes(Table source, Table restored) throws IOException {
+        for (Index index : source.indexes()) {
+            if (index.isReady() && restored.findIndex(source.getColumn(index)) == null) {
+                throw new IOException(
+                        "table %s has its rows, but lacks the unique index on column %s, whose values have duplicates; CREATE UNIQUE INDEX names them"
+                                .formatted(restored, source.getColumn(index).name()));
+            }
+        }
     }
 
     private ArchivePoint openPoint(@Nullable Definition resumed) throws IOException, InterruptedException {
@@ -226,8 +266,11 @@ public final class ArchiveRestore implements AutoCloseable {
     private Definition saveDefinition(
             RestoreRecord record, ArchivePoint point, BackupMetadata source, RestoreTarget.Snapshot snapshot)
             throws IOException, InterruptedException {
-        TimeShift shift = TimeShift.create(
-                source, point.micros, source.calendarMicros(), snapshot.metadata(), snapshot.wallClockMicros());
+        // In the cluster that has archived it, a cell expires with its original.
+        TimeShift shift = record.target().clusterId.equals(archive.getClusterId())
+                ? TimeShift.NONE
+                : TimeShift.create(
+                        source, point.micros, source.calendarMicros(), snapshot.metadata(), snapshot.wallClockMicros());
         return record.saveDefinition(formatTime(point), point.micros, Map.of(point.micros, shift));
     }
 

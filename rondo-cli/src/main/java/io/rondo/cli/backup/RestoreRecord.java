@@ -2,6 +2,7 @@ package io.rondo.cli.backup;
 
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.databind.DeserializationFeature;
 import io.rondo.server.backup.TimeShift;
 import io.rondo.server.format.Json;
 import io.rondo.server.restore.RestoreProgress;
@@ -70,7 +71,17 @@ record RestoreRecord(RestoreTarget target, int tableId, UUID sourceClusterId, St
     }
 
     private Definition decodeDefinition(byte[] encoded, Predicate<Definition> timeCheck) throws IOException {
-        Definition stored = Json.MAPPER.readValue(encoded, Definition.class);
+        // Release 0.7.0 stored fewer fields.
+        return checkDefinition(
+                Json.MAPPER
+                        .readerFor(Definition.class)
+                        .without(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
+                        .readValue(encoded),
+                timeCheck);
+    }
+
+    /** Fails if {@code stored} belongs to another restore. */
+    Definition checkDefinition(Definition stored, Predicate<Definition> timeCheck) throws IOException {
         if (!timeCheck.test(stored)
                 || !stored.clusterId().equals(sourceClusterId)
                 || !stored.selectionDigest().equals(selectionDigest)) {

@@ -4,14 +4,18 @@ import io.rondo.cli.api.AdminClient;
 import io.rondo.cql.command.RequestId;
 import io.rondo.cql.horizon.Horizon;
 import io.rondo.cql.horizon.InheritedHorizon;
+import io.rondo.cql.schema.Index;
 import io.rondo.cql.schema.Schema;
 import io.rondo.cql.schema.SchemaCodec;
+import io.rondo.cql.schema.Table;
 import io.rondo.membership.state.Address;
 import io.rondo.server.admin.ClusterStatus;
 import io.rondo.server.backup.BackupMetadata;
 import io.rondo.server.backup.DrainRequest;
 import io.rondo.server.backup.TimeShift;
+import io.rondo.server.restore.FinishTableRequest;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -20,6 +24,7 @@ import java.util.UUID;
 final class RestoreTarget {
     private static final int DRAINS_PER_NODE = 8;
     private static final int MAX_DRAIN_PARALLELISM = 64;
+    private static final Duration INDEX_POLL_INTERVAL = Duration.ofMillis(500);
 
     /** The state of the cluster, which was read at {@code wallClockMicros}. */
     record Snapshot(BackupMetadata metadata, long wallClockMicros) {}
@@ -91,7 +96,33 @@ final class RestoreTarget {
         sendStep(0, "end", Map.of());
     }
 
-    void drainRanges(RangeRunner runner, Snapshot target) throws IOException, InterruptedException {
+    /** Stops late writes of the restore, waits for the indexes of the table, and admits clients. Returns the table with its final indexes. */
+    Table finishTable(RangeRunner runner, Snapshot target, int tableId) throws IOException, InterruptedException {
+        sendStep(0, "fence-table", new FinishTableRequest(tableId));
+        drainRanges(runner, target);
+        Table table = readTable(tableId);
+        if (!table.indexes().stream().allMatch(Index::isReady)) {
+            runner.progress().println("Building indexes; system_views.index_builds has the progress");
+        }
+        while (!table.indexes().stream().allMatch(Index::isReady)) {
+            Thread.sleep(INDEX_POLL_INTERVAL);
+            table = readTable(tableId);
+        }
+        sendStep(0, "finish-table", new FinishTableRequest(tableId));
+        return table;
+    }
+
+    private Table readTable(int tableId) throws IOException, InterruptedException {
+        return readSnapshot()
+                .metadata()
+                .decodeSchema()
+                .getTables()
+                .filter(table -> table.id() == tableId)
+                .findAny()
+                .orElseThrow(() -> new IOException("the table was dropped"));
+    }
+
+    private void drainRanges(RangeRunner runner, Snapshot target) throws IOException, InterruptedException {
         // Each request is one small read.
         runner.withParallelism(Math.min(MAX_DRAIN_PARALLELISM, DRAINS_PER_NODE * nodeCount))
                 .runPhase(

@@ -7,6 +7,7 @@ import io.rondo.cql.CqlException;
 import io.rondo.cql.row.Partition;
 import io.rondo.cql.schema.Column;
 import io.rondo.cql.schema.Table;
+import io.rondo.cql.schema.TableRestore;
 import io.rondo.server.backup.BackupMetadata;
 import io.rondo.server.format.Json;
 import io.rondo.server.restore.TableRequest;
@@ -48,9 +49,9 @@ public record TableSelection(Name source, Name target, List<List<String>> partit
         }
     }
 
-    TableRequest createRequest(BackupMetadata archived, String time) {
+    TableRequest createRequest(BackupMetadata archived, TableRestore restore) {
         return new TableRequest(
-                archived.schema(), source.keyspace(), source.table(), target.keyspace(), target.table(), time);
+                archived.schema(), source.keyspace(), source.table(), target.keyspace(), target.table(), restore);
     }
 
     /** Equal for two selections of the same rows. */

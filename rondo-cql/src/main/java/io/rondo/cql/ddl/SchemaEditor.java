@@ -80,7 +80,7 @@ public final class SchemaEditor {
         if (statement instanceof SchemaStatement.CreateIndex) {
             Features.checkAvailable(featureLevel, "CREATE INDEX");
         }
-        Schema changed = applyStatement(statement);
+        Schema changed = checkRestoringTables(applyStatement(statement));
         if (changed.getTables().anyMatch(table -> !table.constraints().isEmpty())) {
             Features.checkAvailable(featureLevel, "CHECK");
         }
@@ -89,6 +89,14 @@ public final class SchemaEditor {
             Features.checkAvailable(featureLevel, "A migration");
             MigrationEditor.checkChange(schema, changed);
         }
+        return changed;
+    }
+
+    /** A table whose restore is unfinished can only be dropped. */
+    private Schema checkRestoringTables(Schema changed) {
+        schema.getTables()
+                .filter(table -> !changed.hasTable(table) && changed.findTable(table.keyspace(), table.name()) != null)
+                .forEach(schema::checkNotRestoring);
         return changed;
     }
 
@@ -136,7 +144,8 @@ public final class SchemaEditor {
 
     /** Returns a schema in which the table has a new ID, and therefore no rows. */
     public Schema truncateTable(QualifiedName name) {
-        return editTable(name, false, (keyspace, table) -> keyspace.withTable(table.withIdsFrom(selectTableId())));
+        return checkRestoringTables(
+                editTable(name, false, (keyspace, table) -> keyspace.withTable(table.withIdsFrom(selectTableId()))));
     }
 
     /** What the client should know about the statements applied so far. */

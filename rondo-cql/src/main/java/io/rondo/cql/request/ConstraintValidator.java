@@ -102,7 +102,10 @@ final class ConstraintValidator {
         /** Until the fence is complete, a node could still write a row behind the scan without the constraint. */
         void resumeIfIdle() {
             if (isRunning.compareAndSet(false, true)) {
-                continueAfter(fenceAwaiter.apply(validation.schemaVersion()), isCovered -> {
+                // The versions of a restored cluster start again, and all of them have the constraint.
+                long version = Math.min(
+                        validation.schemaVersion(), environment.getSchema().fenceVersion());
+                continueAfter(fenceAwaiter.apply(version), isCovered -> {
                     if (isCovered) {
                         scanNextPage();
                     } else {

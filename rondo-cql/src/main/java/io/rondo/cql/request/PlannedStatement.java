@@ -75,6 +75,9 @@ final class PlannedStatement implements PlannedRequest {
         if (schema.value().isRestoring() && tables.stream().anyMatch(schema.value()::hasTable)) {
             throw CqlException.invalid("The tables are incomplete, because a restore is running or was interrupted");
         }
+        if (!(plan instanceof StatusPlan)) {
+            tables.forEach(schema.value()::checkNotRestoring);
+        }
         generatedTable =
                 tables.stream().filter(SystemSchema::isGenerated).findAny().orElse(null);
         mayBeRedefined = scope.mayHaveChangedSelectorType()

@@ -1,5 +1,6 @@
 package io.rondo.cql.schema;
 
+import io.rondo.cql.CqlException;
 import io.rondo.cql.horizon.Horizon;
 import io.rondo.cql.horizon.InheritedHorizon;
 import io.rondo.cql.type.UserType;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param fenceVersion the register version of the last change that altered, truncated or dropped a table. A plan from
  *     an earlier version may name retired IDs, and must not run.
  * @param isRestoring whether a restore has yet to write some of the rows
+ * @param restoresByTableId the unfinished restores of single tables
  */
 public record Schema(
         Map<String, Keyspace> keyspaces,
@@ -29,15 +31,17 @@ public record Schema(
         long fenceVersion,
         InheritedHorizon inheritedHorizon,
         boolean isRestoring,
-        KeyHistory keyHistory) {
-    public static final Schema EMPTY =
-            new Schema(Map.of(), 1, SchemaHistory.EMPTY, 0, InheritedHorizon.UNBOUNDED, false, KeyHistory.EMPTY);
+        KeyHistory keyHistory,
+        Map<Integer, TableRestore> restoresByTableId) {
+    public static final Schema EMPTY = new Schema(
+            Map.of(), 1, SchemaHistory.EMPTY, 0, InheritedHorizon.UNBOUNDED, false, KeyHistory.EMPTY, Map.of());
 
     private static final int TABLE_ID_BLOCK_SIZE = 1 << 20;
     private static final int TABLE_ID_GENERATION_COUNT = 16;
 
     public Schema {
         keyspaces = Collections.unmodifiableMap(new TreeMap<>(keyspaces));
+        restoresByTableId = Collections.unmodifiableMap(new TreeMap<>(restoresByTableId));
     }
 
     /** A schema for planning only, with nothing but {@code tables} and {@code types}. */
@@ -60,7 +64,8 @@ public record Schema(
                 EMPTY.fenceVersion,
                 EMPTY.inheritedHorizon,
                 false,
-                KeyHistory.EMPTY);
+                KeyHistory.EMPTY,
+                Map.of());
     }
 
     public Stream<Table> getTables() {
@@ -86,7 +91,15 @@ public record Schema(
         int blockIndex = nextTableId / TABLE_ID_BLOCK_SIZE;
         int skippedBlockCount = Math.floorMod(metadataLossCount - blockIndex, TABLE_ID_GENERATION_COUNT);
         int tableId = Math.max(nextTableId, Math.multiplyExact(blockIndex + skippedBlockCount, TABLE_ID_BLOCK_SIZE));
-        return new Schema(keyspaces, tableId, history, fenceVersion, inheritedHorizon, isRestoring, keyHistory);
+        return new Schema(
+                keyspaces,
+                tableId,
+                history,
+                fenceVersion,
+                inheritedHorizon,
+                isRestoring,
+                keyHistory,
+                restoresByTableId);
     }
 
     /** Raises the fence to {@code version} unless every table of {@code previous} is unchanged in this schema. */
@@ -102,17 +115,27 @@ public record Schema(
         }
         InheritedHorizon bounded =
                 equals(EMPTY) ? InheritedHorizon.NONE : new InheritedHorizon(Horizon.EMPTY, nowMicros / 1000);
-        return new Schema(keyspaces, nextTableId, history, fenceVersion, bounded, isRestoring, keyHistory);
+        return new Schema(
+                keyspaces, nextTableId, history, fenceVersion, bounded, isRestoring, keyHistory, restoresByTableId);
     }
 
     /** This schema for a new cluster, whose register versions start again, so it has no fence. */
     public Schema toRestored(InheritedHorizon restoredHorizon, boolean lacksRows) {
-        return new Schema(keyspaces, nextTableId, history, EMPTY.fenceVersion, restoredHorizon, lacksRows, keyHistory)
+        return new Schema(
+                        keyspaces,
+                        nextTableId,
+                        history,
+                        EMPTY.fenceVersion,
+                        restoredHorizon,
+                        lacksRows,
+                        keyHistory,
+                        restoresByTableId)
                 .withTableIdGeneration(0);
     }
 
     public Schema withFence(long version) {
-        return new Schema(keyspaces, nextTableId, history, version, inheritedHorizon, isRestoring, keyHistory);
+        return new Schema(
+                keyspaces, nextTableId, history, version, inheritedHorizon, isRestoring, keyHistory, restoresByTableId);
     }
 
     /**
@@ -157,11 +180,43 @@ public record Schema(
     }
 
     private Schema withKeyHistory(KeyHistory newKeyHistory) {
-        return new Schema(keyspaces, nextTableId, history, fenceVersion, inheritedHorizon, isRestoring, newKeyHistory);
+        return new Schema(
+                keyspaces,
+                nextTableId,
+                history,
+                fenceVersion,
+                inheritedHorizon,
+                isRestoring,
+                newKeyHistory,
+                restoresByTableId);
     }
 
     public Schema withRestoreFinished() {
-        return new Schema(keyspaces, nextTableId, history, fenceVersion, inheritedHorizon, false, keyHistory);
+        return new Schema(
+                keyspaces, nextTableId, history, fenceVersion, inheritedHorizon, false, keyHistory, restoresByTableId);
+    }
+
+    /** Null unless {@code table} is one of this schema, and its own restore is unfinished. */
+    public @Nullable TableRestore findRestore(Table table) {
+        TableRestore restore = restoresByTableId.get(table.id());
+        return restore != null && hasTable(table) ? restore : null;
+    }
+
+    /** Throws a {@link CqlException} while {@code table} has a {@link TableRestore}. */
+    public void checkNotRestoring(Table table) {
+        if (findRestore(table) != null) {
+            throw CqlException.invalid(
+                    "Table " + table
+                            + " is incomplete, because its restore is running or was interrupted; repeat the restore, or drop the table");
+        }
+    }
+
+    /** A null {@code restore} ends that of the table. */
+    public Schema withRestore(int tableId, @Nullable TableRestore restore) {
+        Map<Integer, TableRestore> newRestores = new HashMap<>(restoresByTableId);
+        newRestores.compute(tableId, (_, _) -> restore);
+        return new Schema(
+                keyspaces, nextTableId, history, fenceVersion, inheritedHorizon, isRestoring, keyHistory, newRestores);
     }
 
     public Schema withKeyspace(Keyspace keyspace) {
@@ -179,6 +234,12 @@ public record Schema(
         SchemaHistory newHistory = previous == null
                 ? history
                 : history.withChange(previous.tables(), newTables).evictOldest(newKeyspaces);
+        Map<Integer, TableRestore> newRestores = new HashMap<>(restoresByTableId);
+        if (previous != null) {
+            previous.tables().values().stream()
+                    .filter(table -> !newTables.containsKey(table.name()))
+                    .forEach(table -> newRestores.remove(table.id()));
+        }
         int highestId = newTables.values().stream().flatMap(Table::streamIds).reduce(0, Math::max);
         return new Schema(
                 newKeyspaces,
@@ -187,6 +248,7 @@ public record Schema(
                 fenceVersion,
                 inheritedHorizon,
                 isRestoring,
-                keyHistory);
+                keyHistory,
+                newRestores);
     }
 }

@@ -84,7 +84,8 @@ public final class SchemaCodec implements StoredValue.Codec<Schema> {
                 .writeVarint(schema.nextTableId());
         writeHistory(schema.history(), writer);
         InheritedHorizon horizon = schema.inheritedHorizon();
-        boolean hasKeyChange = !schema.keyHistory().equals(KeyHistory.EMPTY);
+        boolean hasRestores = !schema.restoresByTableId().isEmpty();
+        boolean hasKeyChange = !schema.keyHistory().equals(KeyHistory.EMPTY) || hasRestores;
         if (!horizon.equals(InheritedHorizon.UNBOUNDED) || hasKeyChange) {
             writer.writeBytes(horizon.restored().encode())
                     .writeLong(horizon.unrecordedMillis())
@@ -93,7 +94,14 @@ public final class SchemaCodec implements StoredValue.Codec<Schema> {
                 writer.writeList(horizon.losses(), (target, each) -> each.write(target));
             }
             if (hasKeyChange) {
-                writeKeyHistory(schema.keyHistory(), writer);
+                writeKeyHistory(schema.keyHistory(), hasRestores, writer);
+            }
+            // Only at the feature level of release 0.8.0. They come last, where a consumer of the feed of release 0.7.0
+            // ignores them.
+            if (hasRestores) {
+                writer.writeList(
+                        List.copyOf(schema.restoresByTableId().entrySet()),
+                        (target, each) -> each.getValue().write(target.writeVarint(each.getKey())));
             }
         }
     }
@@ -117,7 +125,8 @@ public final class SchemaCodec implements StoredValue.Codec<Schema> {
                 fenceVersion,
                 horizon.withLosses(losses),
                 isRestoring,
-                readKeyHistory(reader));
+                readKeyHistory(reader),
+                readRestores(reader));
     }
 
     /** A former column is larger than a live one, so a DROP can grow the schema. */
@@ -126,7 +135,7 @@ public final class SchemaCodec implements StoredValue.Codec<Schema> {
         ByteWriter writer = Writers.create(1024);
         writeHistory(schema.history(), writer);
         if (!schema.keyHistory().equals(KeyHistory.EMPTY)) {
-            writeKeyHistory(schema.keyHistory(), writer);
+            writeKeyHistory(schema.keyHistory(), false, writer);
         }
         return writer.getLength() - schema.history().countPinnedBytes(schema.keyspaces());
     }
@@ -162,10 +171,10 @@ public final class SchemaCodec implements StoredValue.Codec<Schema> {
         return readQualifiedTable(new ByteReader(encoded));
     }
 
-    private static void writeKeyHistory(KeyHistory history, ByteWriter writer) {
+    private static void writeKeyHistory(KeyHistory history, boolean hasLaterFields, ByteWriter writer) {
         writer.writeLong(history.changeMillis())
                 .writeList(history.formerTables(), (target, each) -> writeQualifiedTable(each, target));
-        if (history.hasCutoff()) {
+        if (history.hasCutoff() || hasLaterFields) {
             writer.writeList(history.formerKeys(), (target, key) -> {
                         writeQualifiedTable(key.table(), target);
                         target.writeLong(key.removedMillis());
@@ -187,6 +196,13 @@ public final class SchemaCodec implements StoredValue.Codec<Schema> {
                         reader.readList(input -> new KeyHistory.FormerKey(readQualifiedTable(input), input.readLong())),
                         reader.readLong(),
                         reader.readLong());
+    }
+
+    private static Map<Integer, TableRestore> readRestores(ByteReader reader) {
+        return reader.getRemaining() == 0
+                ? Map.of()
+                : reader.readList(input -> Map.entry(input.readVarint(), TableRestore.read(input))).stream()
+                        .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
     }
 
     private static Table readQualifiedTable(ByteReader reader) {

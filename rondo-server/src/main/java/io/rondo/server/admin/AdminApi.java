@@ -180,6 +180,8 @@ public final class AdminApi {
                 runArchiveRestore(service -> service.updateProgress(parseBody(body, RestoreProgress.class)));
             case "POST /admin/restore/create-table" ->
                 runArchiveRestore(service -> service.createTable(parseBody(body, TableRequest.class)));
+            case "POST /admin/restore/fence-table" ->
+                runArchiveRestore(service -> service.fenceTable(parseBody(body, FinishTableRequest.class)));
             case "POST /admin/restore/finish-table" ->
                 runArchiveRestore(service -> service.finishTable(parseBody(body, FinishTableRequest.class)));
             case "GET /admin/archive/node" -> runArchiveOperation(ArchiveService::getStatus);

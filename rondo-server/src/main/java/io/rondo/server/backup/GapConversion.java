@@ -4,14 +4,20 @@ import io.rondo.cql.row.Cell;
 import io.rondo.cql.row.RowEncoder;
 import io.rondo.cql.row.StoredRow;
 import io.rondo.protocol.ring.ClockGaps;
+import java.util.Objects;
 
-/** Adds the clock gaps of the source to the TTLs of restored cells. The target of a restore has no gaps. */
-public record GapConversion(ClockGaps source) {
+/** Adds the clock gaps of the source to the TTLs of restored cells, and subtracts those that the target will add. */
+public record GapConversion(ClockGaps source, ClockGaps target) {
     private static final long MICROS_PER_SECOND = 1_000_000;
+
+    public GapConversion {
+        // The definition of a restore that release 0.7.0 has started omits the field.
+        target = Objects.requireNonNullElse(target, ClockGaps.NONE);
+    }
 
     /** @param shiftMicros by which the write times of the table row {@code encoded} have already been moved */
     byte[] convertRow(byte[] encoded, long shiftMicros) {
-        if (source.gaps().isEmpty() || !StoredRow.hasTtl(encoded)) {
+        if ((source.gaps().isEmpty() && target.gaps().isEmpty()) || !StoredRow.hasTtl(encoded)) {
             return encoded;
         }
         RowEncoder encoder = new RowEncoder();
@@ -21,12 +27,24 @@ public record GapConversion(ClockGaps source) {
         return encoder.toArray();
     }
 
-    /** Keeps the write time, and rounds the expiry up to a whole second after it. */
+    /** Rounds the expiry up to a whole second. Keeps the write time, unless a gap of the target contains it. */
     private Cell convertCell(Cell cell, long shiftMicros) {
-        long writeMicros = cell.getWriteMicros() - shiftMicros;
-        long ttlMicros =
-                source.computeExpiryMicros(writeMicros, cell.getTtlSeconds() * MICROS_PER_SECOND) - writeMicros;
+        long writeMicros = cell.getWriteMicros();
+        long expiryMicros =
+                source.computeExpiryMicros(writeMicros - shiftMicros, cell.getTtlSeconds() * MICROS_PER_SECOND)
+                        + shiftMicros;
+        for (ClockGaps.Gap gap : target.gaps()) {
+            if (writeMicros >= gap.startMicros() && writeMicros < gap.endMicros()) {
+                writeMicros = gap.endMicros();
+            }
+        }
+        for (ClockGaps.Gap gap : target.gaps().reversed()) {
+            if (writeMicros > gap.outageMicros() && writeMicros < gap.startMicros()) {
+                expiryMicros -= Math.clamp(expiryMicros - gap.startMicros(), 0, gap.endMicros() - gap.startMicros());
+            }
+        }
+        long ttlMicros = expiryMicros - writeMicros;
         int ttlSeconds = Math.clamp(Math.ceilDiv(ttlMicros, MICROS_PER_SECOND), 1, Integer.MAX_VALUE);
-        return new Cell(cell.getColumnId(), cell.getKey(), cell.getValue(), cell.getWriteMicros(), ttlSeconds);
+        return new Cell(cell.getColumnId(), cell.getKey(), cell.getValue(), writeMicros, ttlSeconds);
     }
 }

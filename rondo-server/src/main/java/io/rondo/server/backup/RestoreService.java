@@ -46,7 +46,7 @@ public final class RestoreService {
         this.clock = clock;
     }
 
-    /** Installs the schema if none was ever written, since rows carry its table IDs. Then installs the roles, if any. */
+    /** Installs the schema if none was ever written, since rows carry its table IDs, and atomically with it the roles, if any. */
     public AdminResult startRestore(BackupMetadata metadata) throws IOException {
 
         if (!cluster.getFeatureLevel().supportsRelease07()) {
@@ -57,13 +57,12 @@ public final class RestoreService {
             return AdminResult.refuse("'step-clock' has run on this cluster; restore into a newly created cluster");
         }
         Schema restored = metadata.decodeSchema();
-        if (readRegister(schema).version() != 0
-                || !writeRegister(schema, 0, CODEC.encode(restored.toRestored(restored.inheritedHorizon(), true)))) {
-            return AdminResult.refuse("the cluster has or had a schema; restore into a newly created cluster");
-        }
-        if (metadata.roles().length > 0
-                && !writeRegister(roles, readRegister(roles).version(), metadata.roles())) {
-            return AdminResult.refuse("the cluster's roles changed during the restore");
+        byte[] encoded = CODEC.encode(restored.toRestored(restored.inheritedHorizon(), true));
+        if (readRegister(schema).version() != 0 || !writeSchemaAndRoles(encoded, metadata.roles())) {
+            return AdminResult.refuse(
+                    schema.getCached().version() != 0
+                            ? "the cluster has or had a schema; restore into a newly created cluster"
+                            : "the cluster's roles have just changed; repeat the command");
         }
         return AdminResult.accept("restored the schema and the roles");
     }
@@ -134,6 +133,16 @@ public final class RestoreService {
             replaceSchema(current, decoded.withRestoreFinished());
         }
         return AdminResult.accept("finished the restore");
+    }
+
+    private boolean writeSchemaAndRoles(byte[] schemaBytes, byte[] roleBytes) throws IOException {
+        if (roleBytes.length == 0) {
+            return writeRegister(schema, 0, schemaBytes);
+        }
+        Register.Update roleUpdate =
+                new Register.Update(roles, readRegister(roles).version(), roleBytes);
+        return awaitResult(BlockingCalls.<Boolean>startRequest(
+                callback -> schema.compareAndSetBoth(0, schemaBytes, roleUpdate, callback)));
     }
 
     private void replaceSchema(Register.Value current, Schema replacement) throws IOException {

@@ -14,7 +14,7 @@ import java.util.stream.LongStream;
  * this machine and cluster time both show it. Calendar time can share this machine's error, so it only replaces a clock that has run backward.
  */
 public record TimeShift(long micros, GapConversion gaps) {
-    public static final TimeShift NONE = new TimeShift(0, new GapConversion(ClockGaps.NONE));
+    public static final TimeShift NONE = new TimeShift(0, new GapConversion(ClockGaps.NONE, ClockGaps.NONE));
 
     /** A smaller shift is the error of the clocks, and would only change write times. */
     private static final long MIN_SHIFT_MICROS = TimeUnit.SECONDS.toMicros(1);
@@ -48,7 +48,9 @@ public record TimeShift(long micros, GapConversion gaps) {
                 wallElapsedMicros >= MIN_PLAUSIBLE_MICROS ? wallElapsedMicros : calendarElapsedMicros);
         long shiftMicros = clusterElapsedMicros - Math.max(0, elapsedMicros);
         ClockGaps sourceGaps = source.clockGaps().selectEndedBy(pointMicros);
-        return new TimeShift(Math.abs(shiftMicros) < MIN_SHIFT_MICROS ? 0 : shiftMicros, new GapConversion(sourceGaps));
+        return new TimeShift(
+                Math.abs(shiftMicros) < MIN_SHIFT_MICROS ? 0 : shiftMicros,
+                new GapConversion(sourceGaps, target.clockGaps()));
     }
 
     public static long readWallClockMicros() {

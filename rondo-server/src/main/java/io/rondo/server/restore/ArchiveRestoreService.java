@@ -9,6 +9,7 @@ import io.rondo.cql.StoredValue;
 import io.rondo.cql.row.Partition;
 import io.rondo.cql.schema.Schema;
 import io.rondo.cql.schema.SchemaCodec;
+import io.rondo.cql.schema.TableRestore;
 import io.rondo.cql.system.ClusterView;
 import io.rondo.membership.state.AdminResult;
 import io.rondo.protocol.api.Database;
@@ -30,7 +31,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.function.UnaryOperator;
+import java.util.function.BiFunction;
 
 /** The steps that a restore from an archive adds to those of {@code RestoreService}. All may be repeated, and all block. Thread-safe. */
 public final class ArchiveRestoreService {
@@ -92,27 +93,36 @@ public final class ArchiveRestoreService {
     }
 
     public AdminResult createTable(TableRequest request) throws IOException {
-        checkFeatureLevel();
+        if (!cluster.getFeatureLevel().supportsRelease08()) {
+            return AdminResult.refuse("the restore of a table needs release 0.8.0 on every node");
+        }
         long nowMicros = clock.getLatestMicros();
-        var _ = updateSchema(live -> RestoredTables.createTable(
+        var _ = updateSchema((live, _) -> RestoredTables.createTable(
                         live.withUpgradeCompleted(nowMicros), request, cluster.countMetadataLosses())
                 .withKeyChangeAfter(live, nowMicros / 1000));
         return AdminResult.accept("created the table");
     }
 
     /** Refuses until every majority stores the fence. */
-    public AdminResult finishTable(FinishTableRequest request) throws IOException {
+    public AdminResult fenceTable(FinishTableRequest request) throws IOException {
         long version = updateSchema(
-                        live -> RestoredTables.finishTable(live, request.tableId(), cluster.countMetadataLosses()))
+                        (live, newVersion) -> RestoredTables.fenceTable(live, request.tableId(), newVersion))
                 .fenceVersion();
         return BlockingCalls.awaitResult(cluster.checkSchemaCoverage(version))
-                ? AdminResult.accept("finished the table")
+                ? AdminResult.accept("fenced the writes of the restore")
                 : AdminResult.refuse("a majority of some range has not confirmed schema version " + version);
     }
 
-    private Schema updateSchema(UnaryOperator<Schema> edit) throws IOException {
-        return BlockingCalls.awaitResult(schema.updateSnapshot(
-                        current -> edit.apply(current.value()).withFenceAfter(current.value(), current.version() + 1)))
+    public AdminResult finishTable(FinishTableRequest request) throws IOException {
+        var _ = updateSchema((live, _) -> RestoredTables.finishTable(live, request.tableId()));
+        return AdminResult.accept("finished the table");
+    }
+
+    /** {@code edit} also receives the version of its result. */
+    private Schema updateSchema(BiFunction<Schema, Long, Schema> edit) throws IOException {
+        return BlockingCalls.awaitResult(
+                        schema.updateSnapshot(current -> edit.apply(current.value(), current.version() + 1)
+                                .withFenceAfter(current.value(), current.version() + 1)))
                 .after();
     }
 
@@ -123,15 +133,19 @@ public final class ArchiveRestoreService {
     }
 
     private RowSink createSink(JobRequest request) throws IOException {
-        return request.mode() == JobRequest.Mode.IMPORT
+        int tableId = request.selection().newTableId();
+        RowSink sink = request.mode() == JobRequest.Mode.IMPORT
                 ? imports.getImport(request.jobId())
-                : new RowBatcher(rows -> writeWithRetries(request.selection().newTableId(), rows));
+                : new RowBatcher(rows -> writeWithRetries(tableId, rows));
+        return request.mode() == JobRequest.Mode.VERIFY
+                ? sink
+                : new FutureCellFilter(getWritableSchema(tableId).value(), sink);
     }
 
     /** Overload is expected. */
     private void writeWithRetries(int tableId, List<Write> rows) throws IOException, InterruptedException {
         for (int attempt = 1; ; attempt++) {
-            long schemaVersion = getWritableSchemaVersion(tableId);
+            long schemaVersion = getWritableSchema(tableId).version();
             try {
                 RestoreWrites.submitRows(database, rows, schemaVersion);
                 return;
@@ -144,24 +158,23 @@ public final class ArchiveRestoreService {
         }
     }
 
-    private long getWritableSchemaVersion(int tableId) throws IOException {
+    private StoredValue.Snapshot<Schema> getWritableSchema(int tableId) throws IOException {
         StoredValue.Snapshot<Schema> snapshot = schema.getSnapshot();
         if (!isWritable(snapshot, tableId)) {
             snapshot = BlockingCalls.awaitResult(schema.refresh());
             if (!isWritable(snapshot, tableId)) {
-                throw new IOException("the restore has ended, or its table was dropped, truncated or altered");
+                throw new IOException("the restore has ended, or its table was dropped");
             }
         }
-        return snapshot.version();
+        return snapshot;
     }
 
     private static boolean isWritable(StoredValue.Snapshot<Schema> snapshot, int tableId) {
+        TableRestore restore = snapshot.value().restoresByTableId().get(tableId);
         return tableId == Partition.NO_TABLE
                 ? snapshot.version() == RestoreCommand.SCHEMA_VERSION
                         && snapshot.value().isRestoring()
-                : snapshot.value()
-                        .getTables()
-                        .anyMatch(table -> table.id() == tableId && RestoredTables.isIncomplete(table));
+                : restore != null && !restore.hasAllRows();
     }
 
     private void checkFeatureLevel() {

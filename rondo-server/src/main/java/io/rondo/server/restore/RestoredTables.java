@@ -9,6 +9,7 @@ import io.rondo.cql.schema.Keyspace;
 import io.rondo.cql.schema.Schema;
 import io.rondo.cql.schema.SchemaCodec;
 import io.rondo.cql.schema.Table;
+import io.rondo.cql.schema.TableRestore;
 import io.rondo.cql.system.SystemSchema;
 import io.rondo.cql.type.DataType;
 import io.rondo.cql.type.UserType;
@@ -17,19 +18,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/**
- * The schema changes of a restore into a live cluster. The comment of the new table marks it as incomplete. Removing that mark changes
- * the table, and so raises the schema fence, which stops every late write of the restore.
- */
+/** The schema changes of a restore into a live cluster, in their order. Each may be repeated. The comment of the table only informs the user. */
 public final class RestoredTables {
     private static final String INCOMPLETE_PREFIX = "INCOMPLETE, restoring from ";
     private static final String COMPLETE_PREFIX = "Restored from ";
 
     private RestoredTables() {}
-
-    public static boolean isIncomplete(Table table) {
-        return table.comment().startsWith(INCOMPLETE_PREFIX);
-    }
 
     /**
      * Adds the table with its validated constraints and its built indexes, and its keyspace and types where they are missing. It changes nothing if the same request has added it.
@@ -37,15 +31,26 @@ public final class RestoredTables {
      * @throws IllegalArgumentException if {@code live} cannot take the table
      */
     public static Schema createTable(Schema live, TableRequest request, int metadataLossCount) {
-        Table source = new SchemaCodec().decode(request.schema()).findTable(request.keyspace(), request.table());
+        Schema archived = new SchemaCodec().decode(request.schema());
+        Table source = archived.findTable(request.keyspace(), request.table());
         Table existing = live.findTable(request.newKeyspace(), request.newTable());
-        String comment = INCOMPLETE_PREFIX + describeSource(request);
-        if (existing != null && existing.comment().equals(comment)) {
+        TableRestore running = existing == null ? null : live.findRestore(existing);
+        if (running != null && running.withAllRows().equals(request.restore().withAllRows())) {
             return live;
         } else if (existing != null) {
-            throw new IllegalArgumentException("table " + existing + " exists; drop it, or choose another name");
+            throw new IllegalArgumentException("table " + existing
+                    + (existing.comment().equals(COMPLETE_PREFIX + describeSource(request))
+                            ? " exists, and its restore has finished"
+                            : " exists")
+                    + "; drop it, or choose another name");
         } else if (source == null) {
             throw new IllegalArgumentException("the archive has no table " + describeSource(request));
+        } else if (archived.isRestoring()
+                || archived.findRestore(source) != null
+                // Release 0.7.0 recorded the state only in the comment.
+                || source.comment().startsWith(INCOMPLETE_PREFIX)) {
+            throw new IllegalArgumentException(
+                    "table " + describeSource(request) + " was itself being restored; choose a later time");
         } else if (source.isMigrating()) {
             throw new IllegalArgumentException(
                     "the migration of table " + describeSource(request) + " was not complete");
@@ -62,7 +67,7 @@ public final class RestoredTables {
                 source.columns(),
                 source.nextColumnId(),
                 source.defaultTtlSeconds(),
-                comment,
+                INCOMPLETE_PREFIX + describeSource(request),
                 source.constraints().stream().filter(Constraint::isValidated).toList(),
                 List.of(),
                 false,
@@ -70,7 +75,8 @@ public final class RestoredTables {
         Map<String, UserType> types = new HashMap<>(keyspace.types());
         table.columns().forEach(column -> addUserTypes(column.type(), types));
         Keyspace extended = new Keyspace(keyspace.name(), types, keyspace.tables());
-        return live.withKeyspace(extended.withTable(copyIndexes(source, table, extended)));
+        return live.withKeyspace(extended.withTable(copyIndexes(source, table, extended)))
+                .withRestore(table.id(), request.restore());
     }
 
     /** An index keeps its name unless {@code keyspace} has one of that name. */
@@ -87,21 +93,45 @@ public final class RestoredTables {
         return table.withIndexes(indexes).withEmptyIndexes(table.id() + 1, Index.State.RESTORING);
     }
 
-    /** The restored rows have no entries, so every index is built, also one that was created meanwhile. */
-    static Schema finishTable(Schema live, int tableId, int metadataLossCount) {
-        Table table = live.getTables()
+    /** Stops late writes of the restore, and starts the builds, because the restored rows have no index entries. {@code version} is that of the result. */
+    static Schema fenceTable(Schema live, int tableId, long version) {
+        Table table = getTable(live, tableId);
+        TableRestore restore = live.findRestore(table);
+        return restore == null || restore.hasAllRows()
+                ? live
+                : replaceTable(
+                                live,
+                                table.withIndexes(table.indexes().stream()
+                                        .map(index -> index.withState(Index.State.BUILDING))
+                                        .toList()))
+                        .withRestore(tableId, restore.withAllRows())
+                        .withFence(version);
+    }
+
+    /** Admits clients. The caller has drained the writes that precede the fence. */
+    static Schema finishTable(Schema live, int tableId) {
+        Table table = getTable(live, tableId);
+        TableRestore restore = live.findRestore(table);
+        if (restore == null) {
+            return live;
+        } else if (!restore.hasAllRows() || !table.indexes().stream().allMatch(Index::isReady)) {
+            throw new IllegalArgumentException("the rows or the indexes of table " + table + " are incomplete");
+        }
+        String comment = table.comment().replace(INCOMPLETE_PREFIX, COMPLETE_PREFIX);
+        return replaceTable(live, table.withOptions(table.defaultTtlSeconds(), comment))
+                .withRestore(tableId, null);
+    }
+
+    private static Table getTable(Schema live, int tableId) {
+        return live.getTables()
                 .filter(each -> each.id() == tableId)
                 .findFirst()
-                .orElseThrow(
-                        () -> new IllegalArgumentException("the table was dropped or truncated during its restore"));
-        if (!isIncomplete(table)) {
-            return live;
-        }
-        int firstIndexId = live.withTableIdGeneration(metadataLossCount).nextTableId();
-        String comment = table.comment().replace(INCOMPLETE_PREFIX, COMPLETE_PREFIX);
-        return live.withKeyspace(requireNonNull(live.keyspaces().get(table.keyspace()))
-                .withTable(table.withOptions(table.defaultTtlSeconds(), comment)
-                        .withEmptyIndexes(firstIndexId, Index.State.BUILDING)));
+                .orElseThrow(() -> new IllegalArgumentException("the table was dropped during its restore"));
+    }
+
+    private static Schema replaceTable(Schema live, Table table) {
+        return live.withKeyspace(
+                requireNonNull(live.keyspaces().get(table.keyspace())).withTable(table));
     }
 
     /** The stored form of a type has no keyspace, so decoding assigns it that of {@code table}. */
@@ -127,6 +157,7 @@ public final class RestoredTables {
     }
 
     private static String describeSource(TableRequest request) {
-        return request.keyspace() + "." + request.table() + " as of " + request.time();
+        return request.keyspace() + "." + request.table() + " as of "
+                + request.restore().time();
     }
 }

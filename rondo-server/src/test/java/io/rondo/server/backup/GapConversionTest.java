@@ -20,7 +20,7 @@ class GapConversionTest {
     void cellKeepsItsWriteTimeAndExpiryUnderAnyGaps() {
         SplittableRandom random = new SplittableRandom(1);
         for (int index = 0; index < 20_000; index++) {
-            GapConversion conversion = new GapConversion(createGaps(random));
+            GapConversion conversion = new GapConversion(createGaps(random), ClockGaps.NONE);
             long writeMicros = random.nextLong(500 * SECOND);
             long shiftMicros = random.nextBoolean() ? 0 : random.nextLong(100 * SECOND);
             int ttlSeconds = random.nextInt(1, 300);
@@ -31,6 +31,26 @@ class GapConversionTest {
                     conversion.source().computeExpiryMicros(writeMicros, ttlSeconds * SECOND) + shiftMicros;
             assertThat(cell.getRemainingMicros(expectedMicros, ClockGaps.NONE)).isBetween(0L, SECOND);
             assertThat(cell.getWriteMicros()).isEqualTo(writeMicros + shiftMicros);
+        }
+    }
+
+    /** W252. The gaps of the target end before the restore, so a cell that expires by then only has to stay expired. */
+    @Test
+    void gapsOfTheTargetDoNotDelayTheExpiry() {
+        SplittableRandom random = new SplittableRandom(2);
+        for (int index = 0; index < 20_000; index++) {
+            GapConversion conversion = new GapConversion(createGaps(random), createGaps(random));
+            long writeMicros = random.nextLong(500 * SECOND);
+            int ttlSeconds = random.nextInt(1, 1000);
+            long nowMicros = conversion.target().toClusterMicros(0);
+
+            Cell cell = convertCell(conversion, writeMicros, ttlSeconds, 0);
+
+            long expectedMicros = conversion.source().computeExpiryMicros(writeMicros, ttlSeconds * SECOND);
+            long actualMicros =
+                    conversion.target().computeExpiryMicros(cell.getWriteMicros(), cell.getTtlSeconds() * SECOND);
+            assertThat(Math.max(nowMicros, actualMicros) - Math.max(nowMicros, expectedMicros))
+                    .isBetween(0L, SECOND);
         }
     }
 

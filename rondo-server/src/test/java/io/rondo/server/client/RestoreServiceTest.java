@@ -3,10 +3,18 @@ package io.rondo.server.client;
 import static io.rondo.server.client.NativeProtocolTest.assertError;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import com.datastax.oss.driver.api.core.uuid.Uuids;
 import com.datastax.oss.protocol.internal.ProtocolConstants.ErrorCode;
+import com.datastax.oss.protocol.internal.response.Result;
 import com.datastax.oss.protocol.internal.response.result.Rows;
+import io.rondo.cql.ddl.SchemaEditor;
+import io.rondo.cql.schema.Constraint;
+import io.rondo.cql.schema.Schema;
+import io.rondo.cql.schema.SchemaCodec;
+import io.rondo.cql.syntax.SchemaStatement;
+import io.rondo.cql.syntax.StatementParser;
 import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.backup.WriteBlocks;
 import io.rondo.protocol.ring.ClockGaps;
@@ -18,6 +26,7 @@ import io.rondo.server.backup.RestoreRequest;
 import io.rondo.server.backup.RestoreService;
 import java.io.IOException;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AfterEach;
@@ -89,6 +98,54 @@ class RestoreServiceTest {
         assertThat(service.startRestore(metadata).message()).contains("'step-clock' has run");
         assertThat(cluster.nodes.getFirst().schemaRegister.getCached().version())
                 .isZero();
+    }
+
+    /** W248: the node dies after its first write. */
+    @Test
+    void schemaNeverAppearsWithoutTheRoles() {
+        MemoryRegister schema = new MemoryRegister(new AtomicReference<>(MemoryRegister.INITIAL));
+        MemoryRegister roles = new MemoryRegister(new AtomicReference<>(MemoryRegister.INITIAL));
+        schema.writeResultInterceptor = _ -> {
+            throw new IllegalStateException("killed");
+        };
+        TestCluster.TestNode node = cluster.nodes.getFirst();
+        RestoreService dyingService = new RestoreService(node, schema, roles, node, cluster.clock);
+
+        assertThatIllegalStateException()
+                .isThrownBy(() ->
+                        dyingService.startRestore(new BackupMetadata(8, 0, 0, metadata.schema(), new byte[] {7})));
+
+        roles.catchUp();
+        assertThat(schema.getCached().version()).isOne();
+        assertThat(roles.getCached().bytes()).containsExactly(7);
+    }
+
+    /** U258: the new cluster does not reach the version in which the source has added the constraint. */
+    @Test
+    void pendingValidationEndsInTheRestoredCluster() throws IOException {
+        SchemaEditor editor = new SchemaEditor(
+                metadata.decodeSchema(), "ks", cluster.nodes.getFirst().getReplication());
+        editor.setFeatureLevel(cluster.nodes.getFirst().getFeatureLevel());
+        editor.setValidation(new Constraint.Validation(100, new UUID(1, 1)));
+        String statement = "ALTER TABLE ks.t ALTER v CHECK NOT NULL";
+        Schema pending =
+                editor.apply((SchemaStatement) StatementParser.parse(statement).statement());
+        service.startRestore(new BackupMetadata(8, 0, 0, new SchemaCodec().encode(pending), new byte[0]));
+        finishRestore();
+
+        try (RawClient client = RawClient.start(cluster.nodes.getFirst().address)) {
+            assertThat(client.query(statement)).isInstanceOf(Result.class);
+        }
+        assertThat(new SchemaCodec()
+                        .decode(cluster.nodes
+                                .getFirst()
+                                .schemaRegister
+                                .getCached()
+                                .bytes())
+                        .findTable("ks", "t")
+                        .constraints())
+                .singleElement()
+                .matches(Constraint::isValidated);
     }
 
     @Test

@@ -326,7 +326,8 @@ final class TestCluster implements AutoCloseable {
 
         @Override
         public CompletableFuture<Boolean> checkSchemaCoverage(long version) {
-            return CompletableFuture.completedFuture(schemaCoverage.getAsBoolean());
+            return CompletableFuture.completedFuture(
+                    version <= schema.get().version() && schemaCoverage.getAsBoolean());
         }
 
         @Override
