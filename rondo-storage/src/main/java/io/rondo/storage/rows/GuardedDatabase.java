@@ -13,7 +13,7 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -21,6 +21,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.StampedLock;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.FlushOptions;
@@ -67,8 +68,8 @@ final class GuardedDatabase implements AutoCloseable {
     /** The generation and damage of {@link #metadata}, without the keys that loops have deleted since. */
     private final AtomicReference<StoreMetadata> losses = new AtomicReference<>(StoreMetadata.createEmpty(0));
 
-    /** The cursors that outlive an operation. They must be closed before the database. */
-    private final Set<DatabaseCursor> pinnedCursors = ConcurrentHashMap.newKeySet();
+    /** The cursors that outlive an operation, with their intervals. They must be closed before the database. */
+    private final Map<DatabaseCursor, Span> pinnedCursors = new ConcurrentHashMap<>();
 
     private volatile @Nullable RocksDB database;
     private volatile StoreMetadata metadata;
@@ -292,11 +293,11 @@ final class GuardedDatabase implements AutoCloseable {
         }
     }
 
-    /** Returns a cursor that keeps the current rows of {@code interval}, and their files, until {@link #unpinCursor}. */
+    /** Returns a cursor that keeps the current rows of {@code interval}, and their files, until {@link #unpinCursor} or a loss there. */
     DatabaseCursor pinCursor(Span interval) throws IOException {
         return execute(openDatabase -> {
             DatabaseCursor cursor = new DatabaseCursor(openDatabase, interval.start(), SpanRead.getEnd(interval), 0);
-            pinnedCursors.add(cursor);
+            pinnedCursors.put(cursor, interval);
             return cursor;
         });
     }
@@ -306,7 +307,7 @@ final class GuardedDatabase implements AutoCloseable {
     Page tryReadPinned(DatabaseCursor cursor, Span span) {
         lock.readLock().lock();
         try {
-            return pinnedCursors.contains(cursor) ? cursor.readPage(span) : null;
+            return pinnedCursors.containsKey(cursor) ? cursor.readPage(span) : null;
         } catch (RocksDBException e) {
             LOGGER.warn("A snapshot of token {} cannot be read", span.getFirstToken(), e);
             return null;
@@ -318,7 +319,7 @@ final class GuardedDatabase implements AutoCloseable {
     void unpinCursor(DatabaseCursor cursor) {
         lock.readLock().lock();
         try {
-            if (pinnedCursors.remove(cursor)) {
+            if (pinnedCursors.remove(cursor) != null) {
                 cursor.close();
             }
         } finally {
@@ -511,6 +512,8 @@ final class GuardedDatabase implements AutoCloseable {
     private void recordLoss(UnaryOperator<StoreMetadata> addLoss) throws IOException, RocksDBException {
         StoreMetadata newMetadata = addLoss.apply(metadata);
         losses.updateAndGet(addLoss);
+        // A damaged block is erased in place, so these cursors would read past it without an error.
+        closePinnedCursors(newMetadata.damage()::intersects);
         try (WriteBatch batch = new WriteBatch()) {
             for (Row row : newMetadata.toRows()) {
                 batch.put(row.key(), row.value());
@@ -576,11 +579,20 @@ final class GuardedDatabase implements AutoCloseable {
                 : new IOException("the row store failed: " + exception.getMessage(), exception);
     }
 
+    /** No operation may be in progress. */
+    private void closePinnedCursors(Predicate<Span> intervalFilter) {
+        pinnedCursors.forEach((cursor, interval) -> {
+            if (intervalFilter.test(interval)) {
+                pinnedCursors.remove(cursor);
+                cursor.close();
+            }
+        });
+    }
+
     private void closeDatabase() {
         if (database != null) {
             tables.clear();
-            pinnedCursors.forEach(DatabaseCursor::close);
-            pinnedCursors.clear();
+            closePinnedCursors(_ -> true);
             getDatabase().close();
             database = null;
         }

@@ -1,5 +1,6 @@
 package io.rondo.storage.rows;
 
+import static io.rondo.storage.rows.RowStoreFixture.flipBit;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -11,11 +12,9 @@ import io.rondo.protocol.row.Span;
 import io.rondo.protocol.row.Write;
 import io.rondo.testing.KnownBug;
 import java.io.IOException;
-import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.SplittableRandom;
@@ -66,7 +65,7 @@ class RowDamageTest {
     @Test
     void damagedBlockCostsItsOwnKeysUntilTheyAreCopied() throws IOException {
         writeRows(1);
-        Path file = findLargestFile();
+        Path file = fixture.findLargestFile();
         flipBit(file, 50_000);
         flipBit(file, 150_000);
         fixture.crash();
@@ -119,19 +118,19 @@ class RowDamageTest {
 
     /** Flushes the row of the last token, and damages the block that it shares with the metadata. */
     private void damageMetadataBlock() throws IOException {
-        List<Path> olderFiles = listTableFiles();
+        List<Path> olderFiles = fixture.listTableFiles();
         write(List.of(createPut(TOKEN_COUNT - 1)));
         fixture.flushWrites();
-        flipBit(findLargestFile(olderFiles), 100);
+        flipBit(fixture.findLargestFile(olderFiles), 100);
     }
 
     @Test
     void damagedBlockRevealsNeitherOlderNorDeletedRows() throws IOException {
         writeRows(1);
-        List<Path> olderFiles = listTableFiles();
+        List<Path> olderFiles = fixture.listTableFiles();
         LongStream.range(0, TOKEN_COUNT).forEach(token -> write(List.of(new Write.Delete(createKey(token)))));
         writeRows(2);
-        flipBit(findLargestFile(olderFiles), 50_000);
+        flipBit(fixture.findLargestFile(olderFiles), 50_000);
         fixture.crash();
         assertThat(listDamagedTokens()).hasSizeBetween(1, 2 * MAX_TOKENS_PER_BLOCK);
         assertCopyRepairsAllDamage();
@@ -144,7 +143,7 @@ class RowDamageTest {
             write(List.of(new Write.Put(createKey(token), createValue(valueLength))));
         }
         fixture.flushWrites();
-        flipBit(findLargestFile(), 9L * valueLength / 2);
+        flipBit(fixture.findLargestFile(), 9L * valueLength / 2);
         fixture.crash();
         assertThat(listDamagedTokens()).contains(4L).isSubsetOf(3L, 4L, 5L);
         assertThat(fixture.tryReadPage(new Span(createKey(0), createKey(9), true, 9, Span.UNLIMITED)))
@@ -163,7 +162,7 @@ class RowDamageTest {
             keys.subList(0, 1000).forEach(key -> write(List.of(new Write.Delete(key))));
         }
         fixture.flushWrites();
-        Path file = findLargestFile();
+        Path file = fixture.findLargestFile();
         flipBit(
                 file,
                 Files.readString(file, ISO_8859_1).indexOf(new String(expectedRows.get(keys.get(1000)), ISO_8859_1)));
@@ -193,7 +192,7 @@ class RowDamageTest {
         fixture.crash();
         assertThat(listDamagedTokens()).hasSizeBetween(15, MAX_TOKENS_PER_BLOCK);
         assertCopyRepairsAllDamage();
-        assertThat(listFiles(".*\\.filter")).isEmpty();
+        assertThat(fixture.listFiles(".*\\.filter")).isEmpty();
     }
 
     @Test
@@ -237,7 +236,7 @@ class RowDamageTest {
     @ValueSource(booleans = {false, true})
     void filterOfOneBlockClearsNoKeyOfAnother(boolean isDenseBlockFirst) throws IOException {
         writeRows(1);
-        Path denseFile = findLargestFile();
+        Path denseFile = fixture.findLargestFile();
         if (!isDenseBlockFirst) {
             damageSparseBlock();
         }
@@ -259,7 +258,7 @@ class RowDamageTest {
         writeRows(1);
         damageSparseBlock();
         if (isFilterDamaged) {
-            flipBit(listFiles(".*\\.filter").getFirst(), 50);
+            flipBit(fixture.listFiles(".*\\.filter").getFirst(), 50);
         } else {
             fixture.store.requireFlushedWriteCount(1_000_000);
         }
@@ -271,7 +270,7 @@ class RowDamageTest {
     @Test
     void scanSucceedsUpToTheDamage() throws IOException {
         writeRows(1);
-        flipBit(findLargestFile(), 100_000);
+        flipBit(fixture.findLargestFile(), 100_000);
         fixture.crash();
         for (boolean isReversed : List.of(false, true)) {
             Span allRows = new Span(createKey(0), createKey(TOKEN_COUNT), isReversed, TOKEN_COUNT, Span.UNLIMITED);
@@ -285,7 +284,7 @@ class RowDamageTest {
     void compactionFindsDamageAndContinues() throws IOException, InterruptedException {
         writeRows(10);
         writeRows(1);
-        Path file = findLargestFile();
+        Path file = fixture.findLargestFile();
         flipBit(file, 50_000);
         for (int round = 0; Files.exists(file); round++) {
             if (round < 20) {
@@ -306,7 +305,7 @@ class RowDamageTest {
         List<Path> files = new ArrayList<>();
         for (int firstToken = 0; firstToken < TOKEN_COUNT; firstToken += 250) {
             ingestRows(firstToken, firstToken + 250);
-            files.add(findLargestFile(files));
+            files.add(fixture.findLargestFile(files));
         }
         fixture.close();
         Files.delete(files.get(0));
@@ -321,7 +320,7 @@ class RowDamageTest {
     @ValueSource(booleans = {false, true})
     void replayRestoresARepairAndLaterWrites(boolean losesAllRows) throws IOException {
         writeRows(1);
-        flipBit(losesAllRows ? directory.resolve("CURRENT") : findLargestFile(), 1);
+        flipBit(losesAllRows ? directory.resolve("CURRENT") : fixture.findLargestFile(), 1);
         fixture.crash();
         assertThat(listDamagedTokens()).contains(0L);
         long baseVersion = fixture.getLoop().getBaseVersion();
@@ -374,7 +373,7 @@ class RowDamageTest {
     @Test
     void inaccessibleFileIsAnErrorAndCostsNothing(@TempDir Path otherDirectory) throws IOException {
         ingestRows(0, 500);
-        Path tableFile = findLargestFile();
+        Path tableFile = fixture.findLargestFile();
         writeRows(10);
         fixture.close();
         Path manifest =
@@ -404,7 +403,7 @@ class RowDamageTest {
         write(List.of(new Write.DeleteInterval(createKey(300), createKey(700))));
         writeRows(3);
         writeRows(7);
-        List<Path> files = listFiles("CURRENT|MANIFEST.*|.*\\.sst");
+        List<Path> files = fixture.listFiles("CURRENT|MANIFEST.*|.*\\.sst");
         Path file = files.get(random.nextInt(files.size()));
         long length = Files.size(file);
         flipBit(file, length - 1 - random.nextLong(random.nextBoolean() ? length : Math.min(length, 3000)));
@@ -429,7 +428,7 @@ class RowDamageTest {
         writeRows(7);
         fixture.crash();
         fixture.runTasks();
-        List<Path> files = listTableFiles();
+        List<Path> files = fixture.listTableFiles();
         Path file = files.get(random.nextInt(files.size()));
         flipBit(file, random.nextLong(readDataLength(file), Files.size(file)));
 
@@ -453,9 +452,9 @@ class RowDamageTest {
 
     /** Rewrites every 10th row. The first block of that file, with about 19 rows, is then found damaged. */
     private void damageSparseBlock() throws IOException {
-        List<Path> olderFiles = listTableFiles();
+        List<Path> olderFiles = fixture.listTableFiles();
         writeRows(10);
-        flipBit(findLargestFile(olderFiles), 100);
+        flipBit(fixture.findLargestFile(olderFiles), 100);
         fixture.crash();
         assertThat(fixture.tryReadPage(Span.ofKey(createKey(0)))).isEmpty();
     }
@@ -530,37 +529,5 @@ class RowDamageTest {
         file.append(rows, () -> file.finish(() -> file.ingest(++position, _ -> {})));
         fixture.runTasks();
         fixture.flushWrites();
-    }
-
-    private List<Path> listFiles(String namePattern) throws IOException {
-        try (Stream<Path> files = Files.list(directory)) {
-            return files.filter(file -> file.getFileName().toString().matches(namePattern))
-                    .sorted()
-                    .toList();
-        }
-    }
-
-    private List<Path> listTableFiles() throws IOException {
-        return listFiles(".*\\.sst");
-    }
-
-    private Path findLargestFile() throws IOException {
-        return findLargestFile(List.of());
-    }
-
-    private Path findLargestFile(List<Path> excludedFiles) throws IOException {
-        return listTableFiles().stream()
-                .filter(file -> !excludedFiles.contains(file))
-                .max(Comparator.comparingLong(file -> file.toFile().length()))
-                .orElseThrow();
-    }
-
-    private static void flipBit(Path file, long offset) throws IOException {
-        try (RandomAccessFile bytes = new RandomAccessFile(file.toFile(), "rw")) {
-            bytes.seek(offset);
-            int value = bytes.read();
-            bytes.seek(offset);
-            bytes.write(value ^ (1 << (offset % Byte.SIZE)));
-        }
     }
 }

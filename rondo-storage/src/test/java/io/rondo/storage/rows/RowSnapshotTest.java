@@ -10,6 +10,7 @@ import io.rondo.protocol.row.Page;
 import io.rondo.protocol.row.Span;
 import io.rondo.protocol.row.Write;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,6 +23,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RowSnapshotTest {
     private static final long TOKEN = 7;
@@ -91,6 +94,34 @@ class RowSnapshotTest {
         assertThat(tryOpenSnapshot()).isNotNull();
     }
 
+    /** W234: another read finds the damage, and its removal empties the block in the file that the snapshot holds. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void snapshotIsLostWithABlockOfItsInterval(boolean isRepaired) throws IOException {
+        for (int index = 0; index < KEY_COUNT; index++) {
+            writeRow(index);
+        }
+        fixture.flushWrites();
+        RowSnapshot snapshot = tryOpenSnapshot();
+        Span intactInterval = Span.ofInterval(createKey(TOKEN, 0), createKey(TOKEN, 10));
+        RowSnapshot intactSnapshot = tryOpenSnapshot(intactInterval);
+        Path file = fixture.findLargestFile();
+        RowStoreFixture.flipBit(file, Files.size(file) / 2);
+        assertThat(fixture.tryReadPage(INTERVAL)).isEmpty();
+        if (isRepaired) {
+            fixture.getLoop().getDamage().toDeletions().forEach(this::write);
+        }
+
+        assertThat(readPage(snapshot, INTERVAL) == null).as("snapshot is lost").isTrue();
+        assertThat(readPage(intactSnapshot, intactInterval).rows()).hasSize(10);
+    }
+
+    private void writeRow(int index) {
+        byte[] value = new byte[3000];
+        random.nextBytes(value);
+        write(new Write.Put(createKey(TOKEN, index), value));
+    }
+
     private void writeRandomly() {
         for (int count = 0; count < 200; count++) {
             int index = random.nextInt(KEY_COUNT);
@@ -115,8 +146,12 @@ class RowSnapshotTest {
     }
 
     private RowSnapshot tryOpenSnapshot() {
+        return tryOpenSnapshot(INTERVAL);
+    }
+
+    private RowSnapshot tryOpenSnapshot(Span interval) {
         List<RowSnapshot> results = new ArrayList<>();
-        fixture.getLoop().openSnapshot(INTERVAL, results::add);
+        fixture.getLoop().openSnapshot(interval, results::add);
         fixture.runTasks();
         return results.getFirst();
     }

@@ -7,15 +7,19 @@ import io.rondo.storage.budget.BackgroundBudget;
 import io.rondo.storage.linux.AioContext;
 import io.rondo.storage.table.DirectReader;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.rocksdb.RocksDB;
 
 /** A row store over a real database, with a small cache. The test's thread runs all its tasks. */
@@ -105,6 +109,38 @@ final class RowStoreFixture implements RowStoreHost, AutoCloseable {
                         pages -> results.add(Optional.ofNullable(pages).map(List::getFirst)));
         runTasks();
         return results.getFirst();
+    }
+
+    List<Path> listFiles(String namePattern) throws IOException {
+        try (Stream<Path> files = Files.list(options.directory())) {
+            return files.filter(file -> file.getFileName().toString().matches(namePattern))
+                    .sorted()
+                    .toList();
+        }
+    }
+
+    List<Path> listTableFiles() throws IOException {
+        return listFiles(".*\\.sst");
+    }
+
+    Path findLargestFile() throws IOException {
+        return findLargestFile(List.of());
+    }
+
+    Path findLargestFile(List<Path> excludedFiles) throws IOException {
+        return listTableFiles().stream()
+                .filter(file -> !excludedFiles.contains(file))
+                .max(Comparator.comparingLong(file -> file.toFile().length()))
+                .orElseThrow();
+    }
+
+    static void flipBit(Path file, long offset) throws IOException {
+        try (RandomAccessFile bytes = new RandomAccessFile(file.toFile(), "rw")) {
+            bytes.seek(offset);
+            int value = bytes.read();
+            bytes.seek(offset);
+            bytes.write(value ^ (1 << (offset % Byte.SIZE)));
+        }
     }
 
     static byte[] createKey(long token, int rowIndex) {
