@@ -81,6 +81,14 @@ final class ChunkWriter {
 
     /** Calls {@code onStored}, perhaps at once, when the next chunk may follow. The last chunk has no rows, and closes the file. */
     void store(CatchUpChunk chunk, RowCursor.Changes changes, Runnable onStored) {
+        if (chunk.isSnapshot() && chunk.chunkIndex() == 0) {
+            state.getCopyWriter().flushAbandonedCopy(range, guard(() -> writeChunk(chunk, changes, onStored)));
+        } else {
+            writeChunk(chunk, changes, onStored);
+        }
+    }
+
+    private void writeChunk(CatchUpChunk chunk, RowCursor.Changes changes, Runnable onStored) {
         deferOutcomes(chunk);
         if (file == null) {
             storeOutcomes();

@@ -11,6 +11,7 @@ import io.rondo.protocol.row.Write;
 import io.rondo.protocol.txn.TokenOutcome;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.LongPredicate;
 
@@ -22,6 +23,9 @@ public final class CopyWriter {
     private final Journal journal;
     private final RowStore rowStore;
     private final IntList ingestingRanges = new IntArrayList();
+
+    /** The ranges in which a file may be newer than an earlier write, until the copy has stored the outcomes in between. */
+    private final BitSet rangesWithNewerFile = new BitSet();
 
     CopyWriter(ReplicaState state, ReplicaIndexes indexes, JournalRecords records, Journal journal, RowStore rowStore) {
         this.state = state;
@@ -57,8 +61,21 @@ public final class CopyWriter {
         }
     }
 
+    /**
+     * Call after {@link #startSnapshot}. Waits until no replay can put a write of an abandoned copy over one of its files, which would
+     * change rows that the new copy has found equal.
+     */
+    public void flushAbandonedCopy(RangeState range, Runnable onFlushed) {
+        if (rangesWithNewerFile.get(range.index)) {
+            flushEarlierWrites(range, onFlushed);
+        } else {
+            onFlushed.run();
+        }
+    }
+
     /** Makes a later file wait for the flush of the rows that a copy has written through the journal. */
     public void finishCopy(RangeState range) {
+        rangesWithNewerFile.clear(range.index);
         indexes.earlierWritePositions[range.index] = records.appendRange(range);
     }
 
@@ -75,6 +92,7 @@ public final class CopyWriter {
     /** Adds rows of a snapshot or a restore, after the record that says whether the range is incomplete without them. */
     public void ingestRows(RangeState range, RowFile file, Runnable onDurable) {
         ingestingRanges.add(range.index);
+        rangesWithNewerFile.set(range.index);
         file.ingest(records.appendRange(range), version -> {
             ingestingRanges.rem(range.index);
             records.appendIngestion(version);
@@ -87,7 +105,7 @@ public final class CopyWriter {
      * Writes parts that the source of a copy has applied, whatever this replica had. The unreplicated outcomes are journaled first.
      *
      * @param isCopiedLater the tokens whose rows will arrive with these writes. Storing them now would make every later file of the
-     *     copy overlap newer rows, so that it would have to be compacted through all levels.
+     *     copy overlap newer rows, so that it would have to be compacted through all levels. A replay omits them too.
      */
     public void copyApplied(RangeState range, AppliedOutcomes applied, LongPredicate isCopiedLater) {
         for (StoreOutcome whole : applied.unreplicated()) {
@@ -99,7 +117,7 @@ public final class CopyWriter {
         }
         for (TokenOutcome part : applied.parts()) {
             long position = isCopiedLater.test(part.token())
-                    ? records.appendOutcome(part, null)
+                    ? records.appendRelocated(part, false)
                     : records.appendApplied(part, null);
             indexes.markApplied(range, part, position);
             state.reportIfReplicationAssumed(part.id(), state.findTxn(part.id()));

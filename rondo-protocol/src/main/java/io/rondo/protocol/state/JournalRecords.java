@@ -42,7 +42,10 @@ final class JournalRecords {
     private static final int TRANSACTION = 1;
     /** An outcome on one token, whose writes go to the row store. */
     private static final int APPLIED = 2;
-    /** A copy of an older {@code APPLIED} record, whose writes must not be repeated out of order. From format 3 on, a flag tells whether the replica voted. */
+    /**
+     * An outcome whose writes do not go to the row store: an older {@code APPLIED} record has made them, or a copy brings their rows. From
+     * format 3 on, a flag tells whether the replica voted.
+     */
     private static final int RELOCATED = 3;
     /** The bounds and notices of a range, followed by the exceptions if it has had any. */
     private static final int RANGE = 4;
@@ -183,13 +186,6 @@ final class JournalRecords {
 
     /** Appends {@code part} and writes its rows. The record may refer to that of the vote of {@code entry}. */
     long appendApplied(TokenOutcome part, @Nullable TokenEntry entry) {
-        long position = appendOutcome(part, entry);
-        writeRows(position, part.effect().writes());
-        return position;
-    }
-
-    /** The record of {@link #appendApplied}, without its writes. A replay makes them. */
-    long appendOutcome(TokenOutcome part, @Nullable TokenEntry entry) {
         appendBaseVersionIfDamaged();
         long position;
         if (entry != null && entry.outcomeDelta != null && entry.votePosition > boundaryPosition) {
@@ -202,6 +198,7 @@ final class JournalRecords {
             OutcomeCodec.writePart(recordBuffer.writeByte(APPLIED), part);
             position = appendRecordBuffer(recordCopier);
         }
+        writeRows(position, part.effect().writes());
         return position;
     }
 

@@ -17,7 +17,7 @@ public interface Replica {
 
     long getSyncedPosition();
 
-    /** The stored rows of {@code token}, or null if some are damaged. */
+    /** The stored rows of {@code token}, or null if some are damaged or they are not simulated. */
     @Nullable
     List<Row> findRows(long token);
 }

@@ -60,6 +60,7 @@ public final class EngineLoop implements Replica, Network {
         this.journal = storage.getObservations().getJournal(loopIndex);
         DataDirectory dataDirectory = process.getMachine().getDataDirectory();
         SimulatedRowStore rowStore = new SimulatedRowStore(process, storage, loopIndex);
+        DiskRowStore diskRowStore = storage.findDiskRowStore();
         Host host = new Host(
                 context.nodeId(),
                 context.incarnation(),
@@ -69,7 +70,7 @@ public final class EngineLoop implements Replica, Network {
                 environment.random().split(),
                 this,
                 journal,
-                rowStore,
+                diskRowStore == null ? rowStore : diskRowStore.getStore().getRowStore(loopIndex),
                 rowStore::exportRows,
                 streamingBudget,
                 new LargeInputLocks(),
@@ -90,6 +91,10 @@ public final class EngineLoop implements Replica, Network {
     /** For inspection only; every input goes through {@link #execute}. */
     public Engine getEngine() {
         return engine;
+    }
+
+    public NodeStorage getStorage() {
+        return storage;
     }
 
     public NodeProcess getProcess() {
@@ -133,7 +138,7 @@ public final class EngineLoop implements Replica, Network {
     public @Nullable List<Row> findRows(long token) {
         RowTable table = process.getMachine().getDataDirectory().rowTables().get(loopIndex);
         Span span = TestRows.getTokenSpan(token);
-        return table.getDamage().intersects(span)
+        return table.getDamage().intersects(span) || storage.findDiskRowStore() != null
                 ? null
                 : span.readFrom(table.getRows()).rows();
     }

@@ -8,6 +8,7 @@ import io.rondo.simulator.core.Environment;
 import io.rondo.simulator.core.Trace;
 import io.rondo.simulator.disk.DataDirectory;
 import io.rondo.simulator.disk.RowTable;
+import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
 /** A disk and a clock, on which at most one {@link NodeProcess} runs. */
@@ -25,6 +26,7 @@ public final class Machine {
     private final Environment environment;
     private final int number;
     private DataDirectory dataDirectory;
+    private @Nullable Path rowDirectory;
     private @Nullable NodeProcess process;
     private @Nullable Progress marker;
     private @Nullable DiskCopy diskCopy;
@@ -55,6 +57,16 @@ public final class Machine {
 
     public DataDirectory getDataDirectory() {
         return dataDirectory;
+    }
+
+    /** Makes later processes keep their rows in a {@link DiskRowStore} at the new {@code directory}, where no checker sees them. */
+    public void setRowDirectory(Path directory) {
+        rowDirectory = directory;
+    }
+
+    @Nullable
+    Path findRowDirectory() {
+        return rowDirectory;
     }
 
     public @Nullable NodeProcess getProcess() {

@@ -187,5 +187,9 @@ public final class NodeProcess {
     void terminate() {
         isAlive = false;
         isPaused = false;
+        DiskRowStore diskRowStore = storage == null ? null : storage.findDiskRowStore();
+        if (diskRowStore != null) {
+            diskRowStore.close();
+        }
     }
 }

@@ -15,10 +15,12 @@ import io.rondo.storage.journal.LoopJournal;
 import io.rondo.storage.journal.SharedJournal;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Runs the production journal of one process on the simulated disk, and flushes the rows behind it. */
 public final class NodeStorage implements JournalHost, FlushTracker {
@@ -27,6 +29,7 @@ public final class NodeStorage implements JournalHost, FlushTracker {
     private final Environment environment;
     private final Parameters parameters;
     private final List<RowTable> rowTables;
+    private final @Nullable DiskRowStore diskRowStore;
     private final SharedJournal journal;
     private final Progress run;
     private final List<Progress> runs;
@@ -41,13 +44,16 @@ public final class NodeStorage implements JournalHost, FlushTracker {
         this.environment = process.getCluster().getEnvironment();
         this.parameters = environment.parameters();
         this.rowTables = machine.getDataDirectory().rowTables();
-        JournalOptions options =
-                new JournalOptions(rowTables.size(), parameters.segmentBytes(), 1, parameters.segmentBytes());
+        Path rowDirectory = machine.findRowDirectory();
+        // Frequent flushes would leave a replay on the production row store nothing to repeat.
+        long maxUnflushedBytes = rowDirectory == null ? parameters.segmentBytes() : DiskRowStore.WRITE_BUFFER_BYTES;
+        JournalOptions options = new JournalOptions(rowTables.size(), parameters.segmentBytes(), 1, maxUnflushedBytes);
         try {
+            this.diskRowStore = rowDirectory == null ? null : new DiskRowStore(process, this, rowDirectory);
             this.journal = SharedJournal.open(
                     machine.getDataDirectory().journal(),
                     options,
-                    this,
+                    diskRowStore == null ? this : diskRowStore.getStore(),
                     this,
                     environment.random().split());
         } catch (IOException exception) {
@@ -70,6 +76,11 @@ public final class NodeStorage implements JournalHost, FlushTracker {
 
     public Observations getObservations() {
         return observations;
+    }
+
+    /** Null if the rows are simulated. */
+    public @Nullable DiskRowStore findDiskRowStore() {
+        return diskRowStore;
     }
 
     Progress getProgress() {

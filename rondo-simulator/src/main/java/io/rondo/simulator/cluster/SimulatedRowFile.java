@@ -1,12 +1,13 @@
 package io.rondo.simulator.cluster;
 
-import io.rondo.protocol.bytes.ByteReader;
-import io.rondo.protocol.codec.RowCodec;
 import io.rondo.protocol.host.RowFile;
 import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.RowBlocks;
 import io.rondo.protocol.row.Write;
 import io.rondo.simulator.core.Invariant;
+import io.rondo.storage.table.LayerMerge;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
@@ -42,12 +43,17 @@ final class SimulatedRowFile implements RowFile {
     @Override
     public void appendBlocks(RowBlocks blocks, Runnable onWritten) {
         Invariant.NO_INTERNAL_ERROR.require(!rows.isEmpty(), "a row file starts with blocks");
-        append(
-                blocks.layers().stream()
-                        .map(layer -> RowCodec.readRow(new ByteReader(layer)))
-                        .map(row -> new Write.Put(row.key(), row.value()))
-                        .toList(),
-                onWritten);
+        List<Write.Put> newRows = new ArrayList<>();
+        try (LayerMerge merge = new LayerMerge(blocks)) {
+            while (merge.advance()) {
+                byte[] value = new byte[merge.getValue().remaining()];
+                merge.getValue().get(value);
+                newRows.add(new Write.Put(merge.getKey(), value));
+            }
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+        append(newRows, onWritten);
     }
 
     @Override

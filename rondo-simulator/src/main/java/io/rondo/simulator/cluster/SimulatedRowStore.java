@@ -1,8 +1,6 @@
 package io.rondo.simulator.cluster;
 
 import io.rondo.protocol.api.DiskPressure;
-import io.rondo.protocol.bytes.ByteWriter;
-import io.rondo.protocol.codec.RowCodec;
 import io.rondo.protocol.host.RowFile;
 import io.rondo.protocol.host.RowSnapshot;
 import io.rondo.protocol.host.RowStore;
@@ -14,6 +12,7 @@ import io.rondo.protocol.row.Span;
 import io.rondo.protocol.row.Write;
 import io.rondo.simulator.core.Environment;
 import io.rondo.simulator.disk.RowTable;
+import io.rondo.storage.table.LayerBuilder;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -54,7 +53,7 @@ final class SimulatedRowStore implements RowStore {
         });
     }
 
-    /** Each layer is one row. Some reads give no blocks, as after a flush. */
+    /** The rows form one layer. Some reads give no blocks, as after a flush. */
     @Override
     public void readBlocks(byte[] start, byte[] end, int targetBytes, Consumer<@Nullable RowBlocks> callback) {
         runLater(() -> {
@@ -66,16 +65,10 @@ final class SimulatedRowStore implements RowStore {
                 return;
             }
             Page page = pages.getFirst();
-            callback.accept(new RowBlocks(
-                    page.getEndKey(end),
-                    page.rows().stream().map(SimulatedRowStore::encodeRow).toList()));
+            LayerBuilder layer = new LayerBuilder(0);
+            page.rows().forEach(row -> layer.addEntry(row.key(), row.value()));
+            callback.accept(new RowBlocks(page.getEndKey(end), List.of(layer.build())));
         });
-    }
-
-    private static byte[] encodeRow(Row row) {
-        ByteWriter buffer = new ByteWriter();
-        RowCodec.writeRow(buffer, row);
-        return buffer.toArray();
     }
 
     @Override
