@@ -54,7 +54,11 @@ class CampaignTest {
     @ValueSource(booleans = {false, true})
     void driversKeepEveryPromise(boolean hasRingChanges) {
         assertSuccess(Campaign.run(
-                1, Long.getLong("rondo.seeds", 40), Simulation.Mode.ofDrivers(hasRingChanges), THREAD_COUNT, 1));
+                1,
+                Long.getLong("rondo.seeds", hasRingChanges ? 80 : 40),
+                Simulation.Mode.ofDrivers(hasRingChanges),
+                THREAD_COUNT,
+                1));
     }
 
     @Test
