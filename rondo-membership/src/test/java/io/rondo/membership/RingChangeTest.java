@@ -56,7 +56,7 @@ class RingChangeTest {
     void leaverStaysUntilItHasUploadedItsLogOrIsRemoved() {
         FakeCluster cluster = FakeCluster.start(6);
         ArchiveConfig.Options options = new ArchiveConfig.Options("file:///archive", "", 1, 1, 1);
-        assertThat(cluster.<AdminResult>request(
+        assertThat(cluster.request(
                                 cluster.getNode(1), (membership, callback) -> membership.setArchive(options, callback))
                         .isAccepted())
                 .isTrue();
