@@ -163,7 +163,7 @@ public final class SchemaScope {
         return sessionKeyspace;
     }
 
-    /** Records that a selector may have had another type in release 0.5.0, by which a client may still decode it. */
+    /** Records that a selector may have had another type in an earlier release, by which a client may still decode it. */
     public void recordChangedSelectorType() {
         mayHaveChangedSelectorType = true;
     }

@@ -54,6 +54,11 @@ final class FunctionCalls {
         return getCanonicalName(call).equals("fromjson");
     }
 
+    /** Whether the result of {@code call} has the type that its position prefers. */
+    static boolean takesTypeOfReceiver(Expression.Call call) {
+        return needsHint(call) || (getCanonicalName(call).equals("coalesce") && !call.containsName());
+    }
+
     private static String getCanonicalName(Expression.Call call) {
         return call.function().name().replace("_", "");
     }
@@ -220,7 +225,7 @@ final class FunctionCalls {
         return FunctionTerms.compileCall(function, argument);
     }
 
-    /** The first argument that names a column gives its type to the others. */
+    /** The first argument that names a column gives its type to the bind markers. */
     private Term compileCoalesce(@Nullable DataType hint) {
         List<Expression> arguments = call.arguments();
         if (arguments.size() < 2) {
@@ -235,17 +240,25 @@ final class FunctionCalls {
         Term typed = hint == null || source.containsName()
                 ? compiler.compileInferred(source, getArgumentName(typedIndex), null)
                 : compiler.compile(source, getArgumentName(typedIndex), hint);
-        List<Term> terms = IntStream.range(0, arguments.size())
-                .mapToObj(index -> index == typedIndex
-                        ? typed
-                        : compiler.compile(arguments.get(index), getArgumentName(index), typed.type()))
-                .toList();
+        List<Expression> others = new ArrayList<>(arguments);
+        others.remove(typedIndex);
+        List<Term> terms = CommonTypes.compileOperands(
+                compiler,
+                typed,
+                others,
+                index -> getArgumentName(index < typedIndex ? index : index + 1),
+                typed.type());
+        DataType type = terms.getFirst().type();
+        if (!type.equals(typed.type())) {
+            compiler.getSchema().recordChangedSelectorType();
+        }
+        terms.add(typedIndex, terms.removeFirst());
         if (terms.stream().anyMatch(Term::isDeferred)) {
             return Term.defer(
-                    typed.type().freeze(),
+                    type.freeze(),
                     bindings -> new Connective(Connective.Kind.COALESCE, FunctionTerms.bindAll(terms, bindings)));
         }
-        return new Term(typed.type(), bindings -> {
+        return new Term(type, bindings -> {
             byte[] value = null;
             for (int index = 0; index < terms.size() && value == null; index++) {
                 value = terms.get(index).evaluate(bindings);

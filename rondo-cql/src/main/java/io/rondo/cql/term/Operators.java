@@ -37,8 +37,14 @@ final class Operators {
         String leftName = "arg0" + function;
         String rightName = "arg1" + function;
         if (hint instanceof NativeType type && type.isNumeric() && !compiler.compilesSelectors()) {
-            left = compileNumericValue(compiler, arithmetic.left(), leftName, type);
-            right = compileNumericValue(compiler, arithmetic.right(), rightName, type);
+            if (arithmetic.left() instanceof Expression.Literal
+                    && arithmetic.right().containsName()) {
+                right = compileNumericValue(compiler, arithmetic.right(), rightName, type);
+                left = compileSecondOperand(compiler, arithmetic.left(), leftName, type, right);
+            } else {
+                left = compileNumericValue(compiler, arithmetic.left(), leftName, type);
+                right = compileSecondOperand(compiler, arithmetic.right(), rightName, type, left);
+            }
         } else if (isFlexible(arithmetic.left()) && !isFlexible(arithmetic.right())) {
             right = compiler.compileInferred(arithmetic.right(), rightName, hint);
             DataType leftHint = right.type() == NativeType.DURATION ? hint : right.type();
@@ -54,15 +60,19 @@ final class Operators {
             if (hasOwnType && hasNestedConstant(arithmetic.right())) {
                 compiler.getSchema().recordChangedSelectorType();
             }
-            right = compileFlexible(
-                    compiler,
-                    arithmetic.right(),
-                    rightName,
-                    hasOwnType ? null : rightHint,
-                    isFlexible(arithmetic.left()) && hint != null);
+            right = !compiler.compilesSelectors() && arithmetic.right().containsName()
+                    ? CommonTypes.compileInferred(compiler, arithmetic.right(), rightName, rightHint)
+                    : compileFlexible(
+                            compiler,
+                            arithmetic.right(),
+                            rightName,
+                            hasOwnType ? null : rightHint,
+                            isFlexible(arithmetic.left()) && hint != null);
         }
         if (left.isDeferred() || right.isDeferred()) {
             compiler.recordStoredArithmetic();
+            left = CommonTypes.widenArithmetic(left, right.type());
+            right = CommonTypes.widenArithmetic(right, left.type());
         }
         return FunctionTerms.compileOperator(
                 ScalarFunction.ofOperator(left.type(), operator, right.type()), List.of(left, right));
@@ -74,14 +84,27 @@ final class Operators {
             case Expression.Tuple tuple
             when tuple.elements().size() == 1 ->
                 compileNumericValue(compiler, tuple.elements().getFirst(), name, type);
-            case Expression.Negation negation -> negate(compileNumericValue(compiler, negation.operand(), name, type));
+            case Expression.Negation negation ->
+                negate(compiler, compileNumericValue(compiler, negation.operand(), name, type));
             default -> compileFlexible(compiler, value, name, type, true);
         };
     }
 
-    static Term negate(Term operand) {
+    /** A literal beside a stored value is not narrowed to the receiver's {@code type}, as in {@code level = points / 1000}. */
+    private static Term compileSecondOperand(
+            TermCompiler compiler, Expression operand, String name, NativeType type, Term other) {
+        DataType operandType = other.isDeferred() && operand instanceof Expression.Literal
+                ? CommonTypes.widenForLiteral(CommonTypes.widenType(type, other.type()), operand)
+                : type;
+        return compileNumericValue(compiler, operand, name, (NativeType) operandType);
+    }
+
+    static Term negate(TermCompiler compiler, Term operand) {
         if (!(operand.type() instanceof NativeType type) || !type.isNumeric()) {
             throw invalid("A value of type " + operand.type() + " cannot be negated");
+        }
+        if (operand.isDeferred()) {
+            compiler.recordStoredArithmetic();
         }
         byte[] minusOne = Numbers.convert(NativeType.INT, Values.ofInt(-1), type);
         // The product of two counters is a bigint, but a negation keeps its type.

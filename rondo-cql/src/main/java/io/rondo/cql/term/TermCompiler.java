@@ -158,7 +158,7 @@ public final class TermCompiler {
                 Conversions.cast(compileInferred(cast.operand(), name, null), resolveType(cast.type()));
             case Expression.Call call -> FunctionCalls.compile(this, call, hint);
             case Expression.Arithmetic arithmetic -> Operators.compileBinary(this, arithmetic, hint);
-            case Expression.Negation negation -> Operators.negate(compileOperand(negation.operand(), name, hint));
+            case Expression.Negation negation -> Operators.negate(this, compileOperand(negation.operand(), name, hint));
             case Expression.Field field ->
                 Operators.selectField(compileInferred(field.target(), name, null), field.name());
             case Expression.Element element -> Operators.selectElement(this, element, name);

@@ -11,6 +11,7 @@ import io.rondo.cql.schema.Column;
 import io.rondo.cql.syntax.DataStatement;
 import io.rondo.cql.syntax.Expression;
 import io.rondo.cql.term.Bindings;
+import io.rondo.cql.term.CommonTypes;
 import io.rondo.cql.term.Term;
 import io.rondo.cql.term.TermCompiler;
 import io.rondo.cql.type.CollectionType;
@@ -54,7 +55,7 @@ record ColumnUpdate(Operation.Kind kind, ColumnPath target, Function<Bindings, O
         Term index = target.column().type() instanceof ListType ? target.key() : null;
         return ofValue(
                 target,
-                bindings -> index != null && Term.isUnset(index.evaluateOrUnset(bindings))
+                bindings -> index != null && !index.isDeferred() && Term.isUnset(index.evaluateOrUnset(bindings))
                         ? Operand.of(Execution.UNSET)
                         : Operand.NULL,
                 false);
@@ -132,6 +133,9 @@ record ColumnUpdate(Operation.Kind kind, ColumnPath target, Function<Bindings, O
         }
         if (type instanceof NativeType scalar && (scalar.isString() || Instants.isInstant(scalar))) {
             return false;
+        }
+        if (type instanceof NativeType scalar && scalar.isNumeric() && scalar != NativeType.COUNTER) {
+            return isChain(compiler, target, left) && CommonTypes.holdsOperand(compiler, scalar, right);
         }
         return (type instanceof CollectionType && operator == '+' && isTarget(target, right))
                 || isChain(compiler, target, left);

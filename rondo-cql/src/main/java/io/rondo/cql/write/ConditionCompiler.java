@@ -11,7 +11,7 @@ import io.rondo.cql.syntax.Expression;
 import io.rondo.cql.syntax.Relation;
 import io.rondo.cql.syntax.Relation.Operator;
 import io.rondo.cql.term.Bindings;
-import io.rondo.cql.term.Conversions;
+import io.rondo.cql.term.CommonTypes;
 import io.rondo.cql.term.Term;
 import io.rondo.cql.term.TermCompiler;
 import io.rondo.cql.type.DataType;
@@ -79,16 +79,31 @@ record ConditionCompiler(TermCompiler compiler, Lets lets, boolean isNullCompara
         }
         String name = compiler.describeValue(relation.left());
         Term left = compiler.compileInferred(relation.left(), name, null);
-        if (left.type() instanceof NativeType leftType
-                && leftType.isNumeric()
-                && operator != Operator.IN
-                && relation.right().containsName()
-                && compiler.compileInferred(relation.right(), name, null).type() instanceof NativeType rightType
-                && rightType.isNumeric()
-                && rightType != leftType) {
-            left = Conversions.cast(left, Numbers.promote(leftType, rightType));
+        Expression right = relation.right();
+        if (!CommonTypes.canWiden(left.type())
+                || operator == Operator.CONTAINS
+                || operator == Operator.CONTAINS_KEY
+                || right instanceof Expression.Marker) {
+            return compileTest(left, name, operator, RightOperands.compile(compiler, relation, name, left.type()));
         }
-        return compileTest(left, name, operator, RightOperands.compile(compiler, relation, name, left.type()));
+        List<Term> terms = operator == Operator.IN
+                ? CommonTypes.compileOperands(
+                        compiler, left, ((Expression.ListLiteral) right).elements(), _ -> name, left.type())
+                : CommonTypes.compileOperands(
+                        compiler, left, List.of(right), _ -> name, findMarkerType(left, right, name));
+        return compileTest(terms.getFirst(), name, operator, new RightOperands(terms.subList(1, terms.size()), false));
+    }
+
+    /** The type of the bind markers in {@code right}. Drivers keep it across an upgrade, so it must not change. */
+    private DataType findMarkerType(Term left, Expression right, String name) {
+        return left.type() instanceof NativeType leftType
+                        && leftType.isNumeric()
+                        && right.containsName()
+                        && compiler.compileInferred(right, name, null).type() instanceof NativeType rightType
+                        && rightType.isNumeric()
+                        && rightType != leftType
+                ? Numbers.promote(leftType, rightType)
+                : left.type();
     }
 
     private Term compileTest(Term left, String name, Operator operator, RightOperands right) {
