@@ -29,6 +29,6 @@ The simulator's statements `POP` and `FOLLOW` read this way, and its checker rep
 
 - **The status after `ELSE`** is `APPLIED` if that branch has a write. A fourth status would have broken clients that know three. So a client resends to learn the branch.
 - **`NOT` has SQL's three values.** With two, `NOT (wallet.coins < 50)` would hold for a missing wallet.
-- **`ttl()` rounds up**, so a counter that is updated twice a second with `USING TTL ttl(calls)` would never expire. The cell is dated back by the rounding.
+- **`ttl()` rounds up**, so a counter that is updated twice a second with `USING TTL ttl(calls)` would never expire. 0.7.0 dated the cell back by the rounding, which [broke `WRITETIME`](bugs/W238-kept-ttl-keeps-write-time.md). Now the TTL is shortened by it.
 - **Several `SELECT`s** share one result, with a column that tells the rows apart. The protocol has one result for each request, and lists of tuples would lose the column names.
 - **`IN` on a computed key** was built and removed: a test showed that `IN (wallet.coins, 100)` applied an increment twice when both named one row.

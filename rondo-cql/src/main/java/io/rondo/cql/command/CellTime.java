@@ -37,10 +37,21 @@ public record CellTime(int rowIndex, int columnId, boolean isTtl) implements Ope
         rows.getSteps().addSteps((long) ColumnReference.LOOKUP_STEPS + cells.size());
         byte[] value = computeValue(cells, isTtl, rows.getTimestampMicros(), rows.getClockGaps());
         if (isTtl && value != null) {
-            long remainingMicros = getRemainingMicros(cells.getFirst(), rows.getTimestampMicros(), rows.getClockGaps());
-            rows.getResolver().setTtlRoundingMicros(Math.floorMod(-remainingMicros, MICROS_PER_SECOND));
+            rows.getResolver().setTtlSource(cells.getFirst());
         }
         return ByteView.ofNullable(value);
+    }
+
+    /**
+     * By how much a write with the {@code ttl} of {@code cell} would outlive it, because that function rounds up.
+     *
+     * @param countsAnnouncedGap whether to add the clock gap that the stored TTL of {@code cell} includes, and that the write adds again
+     */
+    static long computeExcessMicros(Cell cell, boolean countsAnnouncedGap, InitialRows rows) {
+        ClockGaps gaps = rows.getClockGaps();
+        long gapSeconds = countsAnnouncedGap ? gaps.computeStoredTtlSeconds(1, cell.getWriteMicros()) - 1 : 0;
+        return gapSeconds * MICROS_PER_SECOND
+                + Math.floorMod(-getRemainingMicros(cell, rows.getTimestampMicros(), gaps), MICROS_PER_SECOND);
     }
 
     private static long getRemainingMicros(Cell cell, long timeMicros, ClockGaps gaps) {

@@ -2,6 +2,7 @@ package io.rondo.cql.command;
 
 import static io.rondo.cql.CqlException.invalid;
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.rondo.cql.command.Operation.Kind;
 import io.rondo.cql.row.Cell;
@@ -31,7 +32,7 @@ final class ColumnEditor {
     private final List<Cell> cells = new ArrayList<>();
     private int columnId;
     private long writeMicros;
-    private int ttlSeconds;
+    private long ttlMicros;
 
     ColumnEditor(InitialRows rows) {
         this.rows = rows;
@@ -61,10 +62,13 @@ final class ColumnEditor {
     /** @throws io.rondo.cql.CqlException if {@code operation} is undefined for the current cells */
     void applyOperation(Operation operation, long timestampMicros, Mutation.Update update) {
         columnId = operation.columnId();
-        writeMicros = Timestamp.toClusterMicros(timestampMicros) - update.ageMicros();
-        ttlSeconds = columnId == Cell.EXACT_CLUSTERING
+        long ageMicros = update.hasExactTtl() ? 0 : update.ttlExcessMicros();
+        writeMicros = Timestamp.toClusterMicros(timestampMicros) - ageMicros;
+        int ttlSeconds = columnId == Cell.EXACT_CLUSTERING
                 ? 0
                 : rows.getClockGaps().computeStoredTtlSeconds(update.ttlSeconds(), timestampMicros);
+        ttlMicros =
+                ttlSeconds == 0 ? 0 : Math.max(1, SECONDS.toMicros(ttlSeconds) + ageMicros - update.ttlExcessMicros());
         DataType type = operation.type();
         Kind kind = operation.kind();
         Operand operand = operation.operand();
@@ -177,7 +181,7 @@ final class ColumnEditor {
 
     private Cell createCell(@Nullable ByteView key, ByteView value) {
         steps.addSteps(1);
-        return new Cell(columnId, key, value, writeMicros, ttlSeconds);
+        return Cell.ofTtlMicros(columnId, key, value, writeMicros, ttlMicros);
     }
 
     private static void checkElementCount(int elementCount) {

@@ -2,6 +2,7 @@ package io.rondo.cql.command;
 
 import io.rondo.protocol.bytes.ByteReader;
 import io.rondo.protocol.bytes.ByteWriter;
+import io.rondo.protocol.row.Span;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -10,48 +11,72 @@ public sealed interface Mutation {
     int IS_UPDATE = 1;
     int IS_COMPUTED = 2;
 
+    // Release 0.7.0 ignores the following flags.
+    int CONTINUES_STATEMENT = 4;
+    int HAS_EXACT_TTL = 8;
+    int READS_ROWS = 16;
+
     /**
-     * Changes cells of the row at {@code rowIndex} of {@link WriteProgram#rows}.
+     * Changes cells of the row at {@code rowIndex} of {@link WriteProgram#rows}. Without operations, it only locates that row.
      *
      * @param computedTtl replaces {@code ttlSeconds} if that depends on stored values
-     * @param ageMicros dates the cells back by the part of a second by which {@code computedTtl} was rounded up. It is not encoded.
+     * @param hasExactTtl whether {@code ttlExcessMicros} shortens the TTL of the cells. Release 0.7.0 dates them back instead.
+     * @param continuesStatement whether this update and the previous one read the same state, which shows neither of them
+     * @param ttlExcessMicros by which {@code ttlSeconds} would extend the lifetime that {@code computedTtl} keeps. It is not encoded.
      */
     record Update(
             int rowIndex,
             int ttlSeconds,
             List<Operation> operations,
             @Nullable Operand computedTtl,
-            int ageMicros) implements Mutation {
+            boolean hasExactTtl,
+            boolean continuesStatement,
+            long ttlExcessMicros)
+            implements Mutation {
         public Update(int rowIndex, int ttlSeconds, List<Operation> operations) {
-            this(rowIndex, ttlSeconds, operations, null, 0);
+            this(rowIndex, ttlSeconds, operations, null, false, false, 0);
+        }
+
+        public Update markAsContinuation() {
+            return new Update(rowIndex, ttlSeconds, operations, computedTtl, hasExactTtl, true, 0);
         }
     }
 
     /**
-     * Deletes the row {@code start}, or with an exclusive {@code end} an interval of rows, without reading.
+     * Deletes the row {@code start}, or with an exclusive {@code end} an interval of rows.
      *
      * @param locator if not null, selects the rows within that interval
+     * @param readsRows whether the first rows that {@code locator} selects are read, so that their index entries can be deleted
      */
     record Delete(
-            byte[] start, byte @Nullable [] end, @Nullable RowLocator locator) implements Mutation {
+            byte[] start, byte @Nullable [] end, @Nullable RowLocator locator, boolean readsRows) implements Mutation {
         public Delete(byte[] start, byte @Nullable [] end) {
-            this(start, end, null);
+            this(start, end, null, false);
+        }
+
+        /** The declared read of a deletion with a locator. Further rows are read on demand. */
+        Span getFirstRowSpan() {
+            return new Span(start, end, false, 1, Span.UNLIMITED);
         }
     }
 
     default void write(ByteWriter writer) {
         switch (this) {
-            case Update(int rowIndex, int ttlSeconds, List<Operation> operations, Operand computedTtl, int _) -> {
-                writer.writeByte(IS_UPDATE | (computedTtl == null ? 0 : IS_COMPUTED))
-                        .writeVarint(rowIndex)
-                        .writeVarint(ttlSeconds)
-                        .writeList(operations, (output, operation) -> operation.write(output));
+            case Update update -> {
+                Operand computedTtl = update.computedTtl();
+                writer.writeByte(IS_UPDATE
+                                | (computedTtl == null ? 0 : IS_COMPUTED)
+                                | (update.hasExactTtl() ? HAS_EXACT_TTL : 0)
+                                | (update.continuesStatement() ? CONTINUES_STATEMENT : 0))
+                        .writeVarint(update.rowIndex())
+                        .writeVarint(update.ttlSeconds())
+                        .writeList(update.operations(), (output, operation) -> operation.write(output));
                 if (computedTtl != null) {
                     computedTtl.write(writer);
                 }
             }
-            case Delete(byte[] start, byte[] end, RowLocator locator) -> {
-                writer.writeByte(locator == null ? 0 : IS_COMPUTED)
+            case Delete(byte[] start, byte[] end, RowLocator locator, boolean readsRows) -> {
+                writer.writeByte((locator == null ? 0 : IS_COMPUTED) | (readsRows ? READS_ROWS : 0))
                         .writeBytes(start)
                         .writeNullableBytes(end);
                 if (locator != null) {
@@ -70,8 +95,13 @@ public sealed interface Mutation {
                         reader.readVarint(),
                         reader.readList(Operation::read),
                         isComputed ? Operand.read(reader) : null,
+                        (flags & HAS_EXACT_TTL) != 0,
+                        (flags & CONTINUES_STATEMENT) != 0,
                         0)
                 : new Delete(
-                        reader.readBytes(), reader.readNullableBytes(), isComputed ? RowLocator.read(reader) : null);
+                        reader.readBytes(),
+                        reader.readNullableBytes(),
+                        isComputed ? RowLocator.read(reader) : null,
+                        (flags & READS_ROWS) != 0);
     }
 }

@@ -40,8 +40,8 @@ public record ProgramEpilogue(
                 .writeList(
                         firstRows,
                         (output, each) ->
-                                output.writeVarint(each.staticRowIndex()).writeBoolean(each.needsMarker()))
-                .writeNullable(feedTables, (output, each) -> each.write(output));
+                                output.writeVarint(each.staticRowIndex()).writeBoolean(each.needsMarker()));
+        FeedTables.writeNullable(feedTables, writer);
     }
 
     static ProgramEpilogue read(ByteReader reader) {
@@ -49,6 +49,6 @@ public record ProgramEpilogue(
                 reader.readList(RowConstraints::read),
                 reader.readNullable(ReturnedRows::read),
                 reader.readList(input -> new FirstRow(input.readVarint(), input.readBoolean())),
-                reader.readNullable(FeedTables::read));
+                FeedTables.readNullable(reader));
     }
 }

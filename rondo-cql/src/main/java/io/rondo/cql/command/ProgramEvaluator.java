@@ -58,8 +58,7 @@ final class ProgramEvaluator {
         rows.setNanGreatest(isBounded);
         rows.getSteps().reset(isBounded ? StepCounter.MAX_STEPS : Long.MAX_VALUE);
         byte[] result = evaluator.evaluateOrEncodeError(program, workspace, timestampMicros);
-        FeedTables feedTables =
-                program.epilogue() == null ? null : program.epilogue().feedTables();
+        FeedTables feedTables = program.findFeedTables();
         if (feedTables != null) {
             feedTables.publishChanges(evaluator.writes, requestId, program.logic() != null, workspace);
         }
@@ -149,6 +148,9 @@ final class ProgramEvaluator {
                                 initialRows.getClockGaps(),
                                 initialRows.getSteps());
             }
+            if (epilogue.feedTables() != null) {
+                epilogue.feedTables().checkPreviousRows(staged.getWrites(), program.logic() != null, workspace);
+            }
             if (epilogue.returnedRows() != null) {
                 returnedValues = epilogue.returnedRows().evaluateValues(initialRows, staged.getWrites());
             }
@@ -174,7 +176,7 @@ final class ProgramEvaluator {
     /** The key and the projection of each row that exists. */
     private List<byte @Nullable []> readFirstRows(
             List<ProgramEpilogue.FirstRow> firstRows, int[] columnIds, Workspace workspace) {
-        RowFinder finder = new RowFinder(initialRows, workspace);
+        RowFinder finder = new RowFinder(initialRows, workspace, Limits.MAX_LOCATED_BYTES);
         List<byte @Nullable []> entries = new ArrayList<>();
         for (ProgramEpilogue.FirstRow first : firstRows) {
             Row row = finder.findFirstRow(first);

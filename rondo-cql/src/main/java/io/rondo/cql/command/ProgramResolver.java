@@ -46,7 +46,9 @@ final class ProgramResolver {
     private final RowFinder finder;
     private final IdentityHashMap<RowActions, Map<Integer, ColumnState>> statesByRow = new IdentityHashMap<>(2);
     private int nextMutationIndex;
-    private int ttlRoundingMicros;
+
+    /** The cell that the last call of {@code ttl} has read. */
+    private @Nullable Cell ttlSource;
 
     ProgramResolver(
             WriteProgram program, ProgramLogic logic, InitialRows rows, RowSchedule schedule, Workspace workspace) {
@@ -54,7 +56,7 @@ final class ProgramResolver {
         this.logic = logic;
         this.rows = rows;
         this.schedule = schedule;
-        finder = new RowFinder(rows, workspace);
+        finder = new RowFinder(rows, workspace, program.getMaxLocatedBytes());
     }
 
     /** This phase may be repeated for each row that is read on demand, so those repetitions share the limit on steps. */
@@ -63,7 +65,11 @@ final class ProgramResolver {
         for (RowTarget target : program.rows()) {
             runCount += target.locator() == null ? 0 : 1;
         }
-        return StepCounter.MAX_STEPS / runCount;
+        int readingDeleteCount = 0;
+        for (Mutation mutation : program.mutations()) {
+            readingDeleteCount += mutation instanceof Mutation.Delete delete && delete.readsRows() ? 1 : 0;
+        }
+        return StepCounter.MAX_STEPS / (runCount + Math.min(readingDeleteCount, Limits.MAX_LOCATED_ROWS));
     }
 
     /** A LET whose key depends on a missing value names no row. */
@@ -138,9 +144,9 @@ final class ProgramResolver {
         return state.row();
     }
 
-    /** Notes by how much the last call of {@code ttl} rounded up. Without a correction, each update that keeps a TTL would extend it. */
-    void setTtlRoundingMicros(int micros) {
-        ttlRoundingMicros = micros;
+    /** Notes the cell of a call of {@code ttl}. Without a correction, each update that keeps a TTL would extend it. */
+    void setTtlSource(Cell cell) {
+        ttlSource = cell;
     }
 
     private ColumnState applyActions(ColumnState state, List<RowSchedule.Action> actions, int columnId) {
@@ -173,39 +179,69 @@ final class ProgramResolver {
 
     private void scheduleMutations(int endIndex) {
         while (nextMutationIndex < endIndex) {
-            Mutation resolved = switch (program.mutations().get(nextMutationIndex++)) {
-                case Mutation.Update update -> resolveUpdate(update);
-                case Mutation.Delete delete -> resolveDelete(delete);
-            };
-            if (resolved != null) {
-                schedule.addMutation(rows.getTargets(), resolved);
+            switch (program.mutations().get(nextMutationIndex++)) {
+                case Mutation.Update update -> scheduleStatement(update);
+                case Mutation.Delete delete -> scheduleDelete(delete);
             }
         }
     }
 
-    private @Nullable Mutation resolveDelete(Mutation.Delete delete) {
+    private void scheduleDelete(Mutation.Delete delete) {
         RowLocator locator = delete.locator();
         if (locator == null) {
-            return delete;
+            schedule.addMutation(rows.getTargets(), delete);
+            return;
         }
         Span span = locator.findSpan(delete.start(), evaluateWrittenKey(locator));
-        return span == null ? null : new Mutation.Delete(span.start(), span.end());
+        if (span != null) {
+            if (delete.readsRows()) {
+                finder.readDeletedRows(span);
+            }
+            schedule.addMutation(rows.getTargets(), new Mutation.Delete(span.start(), span.end()));
+        }
     }
 
-    private Mutation resolveUpdate(Mutation.Update update) {
-        List<Operation> operations = new ArrayList<>(update.operations().size() + 1);
-        RowLocator locator = program.rows().get(update.rowIndex()).locator();
-        if (locator != null) {
-            List<byte[]> values = evaluateWrittenKey(locator);
-            finder.loadRow(update.rowIndex(), locator, values);
-            if (locator.kind() == RowLocator.Kind.ROW_WITH_EXACT_CLUSTERING) {
-                operations.add(Operation.ofCell(
+    /** Takes {@code first} and its continuations. It locates all their rows, then evaluates all operands, and only then schedules them. */
+    private void scheduleStatement(Mutation.Update first) {
+        List<Mutation.Update> updates = new ArrayList<>(2);
+        updates.add(first);
+        while (nextMutationIndex < program.mutations().size()
+                && program.mutations().get(nextMutationIndex) instanceof Mutation.Update next
+                && next.continuesStatement()) {
+            updates.add(next);
+            nextMutationIndex++;
+        }
+        List<List<Operation>> keyOperations = new ArrayList<>(updates.size());
+        updates.forEach(update -> keyOperations.add(locateRow(update.rowIndex())));
+        List<Mutation.Update> resolvedUpdates = new ArrayList<>(updates.size());
+        for (int index = 0; index < updates.size(); index++) {
+            if (!updates.get(index).operations().isEmpty()) {
+                resolvedUpdates.add(resolveUpdate(updates.get(index), keyOperations.get(index)));
+            }
+        }
+        resolvedUpdates.forEach(update -> schedule.addMutation(rows.getTargets(), update));
+    }
+
+    /** Loads the row at {@code rowIndex} if its key is computed. Returns the operations that store that key. */
+    private List<Operation> locateRow(int rowIndex) {
+        RowLocator locator = program.rows().get(rowIndex).locator();
+        if (locator == null) {
+            return List.of();
+        }
+        List<byte[]> values = evaluateWrittenKey(locator);
+        finder.loadRow(rowIndex, locator, values);
+        return locator.kind() == RowLocator.Kind.ROW_WITH_EXACT_CLUSTERING
+                ? List.of(Operation.ofCell(
                         Cell.EXACT_CLUSTERING,
                         Writers.create(32)
                                 .writeList(values, ByteWriter::writeBytes)
-                                .toArray()));
-            }
-        }
+                                .toArray()))
+                : List.of();
+    }
+
+    private Mutation.Update resolveUpdate(Mutation.Update update, List<Operation> keyOperations) {
+        List<Operation> operations = new ArrayList<>(update.operations().size() + 1);
+        operations.addAll(keyOperations);
         Set<ElementId> assignedElements = new HashSet<>();
         for (Operation operation : update.operations()) {
             operations.add(resolveOperation(operation, assignedElements));
@@ -214,11 +250,14 @@ final class ProgramResolver {
         if (computedTtl == null) {
             return new Mutation.Update(update.rowIndex(), update.ttlSeconds(), operations);
         }
-        ttlRoundingMicros = 0;
+        ttlSource = null;
         ByteView ttl = computedTtl.getValue(rows);
         int ttlSeconds = ttl == null ? 0 : Limits.checkTtl(ttl.toLong());
+        long excessMicros = ttlSeconds == 0 || ttlSource == null
+                ? 0
+                : CellTime.computeExcessMicros(ttlSource, update.hasExactTtl(), rows);
         return new Mutation.Update(
-                update.rowIndex(), ttlSeconds, operations, null, ttlSeconds == 0 ? 0 : ttlRoundingMicros);
+                update.rowIndex(), ttlSeconds, operations, null, update.hasExactTtl(), false, excessMicros);
     }
 
     private Operation resolveOperation(Operation operation, Set<ElementId> assignedElements) {

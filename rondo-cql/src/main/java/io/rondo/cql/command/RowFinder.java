@@ -23,9 +23,13 @@ final class RowFinder {
 
     private final InitialRows rows;
     private final Workspace workspace;
+    private final int maxReadBytes;
     private long readBytes;
+    private int deletedSpanCount;
+    private long deletedBytes;
 
-    RowFinder(InitialRows rows, Workspace workspace) {
+    RowFinder(InitialRows rows, Workspace workspace, int maxReadBytes) {
+        this.maxReadBytes = maxReadBytes;
         this.rows = rows;
         this.workspace = workspace;
     }
@@ -45,6 +49,16 @@ final class RowFinder {
             rows.setLocatedRow(rowIndex, span == null || locator.isSlice() ? target.key() : span.start(), null);
         } else {
             rows.setLocatedRow(rowIndex, row.key(), row.value());
+        }
+    }
+
+    /** Shows the workspace the rows of {@code span}, until the request has reached a limit. The deletion does not depend on them. */
+    void readDeletedRows(Span span) {
+        if (++deletedSpanCount <= Limits.MAX_LOCATED_ROWS && deletedBytes < Limits.MAX_DELETED_READ_BYTES) {
+            int byteLimit = (int) (Limits.MAX_DELETED_READ_BYTES - deletedBytes);
+            Page page = workspace.scanOnDemand(
+                    span.end() == null ? span : new Span(span.start(), span.end(), false, Span.UNLIMITED, byteLimit));
+            deletedBytes += page.byteCount();
         }
     }
 
@@ -93,8 +107,7 @@ final class RowFinder {
         Page page = workspace.scanOnDemand(span);
         readBytes += page.byteCount();
         rows.getSteps().addCopy(page.byteCount());
-        Limits.check(
-                "size in bytes of the rows that computed keys and LIMIT 1 read", readBytes, Limits.MAX_LOCATED_BYTES);
+        Limits.check("size in bytes of the rows that computed keys and LIMIT 1 read", readBytes, maxReadBytes);
         return page;
     }
 }

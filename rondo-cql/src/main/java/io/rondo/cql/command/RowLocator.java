@@ -82,7 +82,7 @@ public record RowLocator(Kind kind, List<KeyRestriction> restrictions) {
         return slice == null ? null : partition.getSpan(isRow ? new Slice(prefix, null) : slice);
     }
 
-    boolean isSlice() {
+    public boolean isSlice() {
         return kind == Kind.SLICE || kind == Kind.REVERSED_SLICE;
     }
 

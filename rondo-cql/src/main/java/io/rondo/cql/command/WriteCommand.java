@@ -56,6 +56,13 @@ public final class WriteCommand implements Command {
                 feedTables.addReads(program.mutations(), reads);
             }
         }
+        for (int index = 0;
+                program.logic() != null && index < program.mutations().size();
+                index++) {
+            if (program.mutations().get(index) instanceof Mutation.Delete delete && delete.readsRows()) {
+                reads.add(delete.getFirstRowSpan());
+            }
+        }
         Span.sortAndDeduplicate(reads);
         if (guard != null) {
             guard.addReads(tokens, reads);

@@ -1,6 +1,7 @@
 package io.rondo.cql.command;
 
 import io.rondo.cql.CqlException;
+import io.rondo.cql.row.Limits;
 import io.rondo.cql.type.NativeType;
 import io.rondo.protocol.bytes.ByteReader;
 import io.rondo.protocol.bytes.ByteWriter;
@@ -77,6 +78,17 @@ public record WriteProgram(
     /** The most bytes that {@link #resultContext} adds to the encoding. The client does not choose them, so no limit counts them. */
     int countContextBytes() {
         return resultContext == null ? 0 : Integer.BYTES + resultContext.length;
+    }
+
+    @Nullable
+    FeedTables findFeedTables() {
+        return epilogue == null ? null : epilogue.feedTables();
+    }
+
+    /** A feed has the same limit for the rows that are deleted by computed keys as for others. */
+    int getMaxLocatedBytes() {
+        FeedTables feedTables = findFeedTables();
+        return feedTables != null && feedTables.isBounded() ? Limits.MAX_PREVIOUS_ROW_BYTES : Limits.MAX_LOCATED_BYTES;
     }
 
     /** About the number of rows and slices that the program names. */

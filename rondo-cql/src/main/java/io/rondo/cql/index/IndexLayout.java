@@ -50,7 +50,7 @@ public final class IndexLayout {
     private static final ByteView EMPTY_VALUE = ByteView.of(new byte[0]);
     private static final List<Cell> PERMANENT_CELLS = List.of(new Cell(0, null, EMPTY_VALUE, 0, 0));
     private static final Comparator<Cell> NEWEST_FIRST = Comparator.comparingLong(Cell::getWriteMicros)
-            .thenComparingInt(Cell::getTtlSeconds)
+            .thenComparingLong(Cell::getTtlMicros)
             .reversed();
 
     /** Keys compare by identity. */
@@ -180,7 +180,7 @@ public final class IndexLayout {
         }
         for (int cellIndex = 0; cellIndex < lastingCells.size(); cellIndex++) {
             Cell cell = lastingCells.get(cellIndex);
-            encoder.addCell(new Cell(cellIndex, null, EMPTY_VALUE, cell.getWriteMicros(), cell.getTtlSeconds()));
+            encoder.addCell(Cell.ofTtlMicros(cellIndex, null, EMPTY_VALUE, cell.getWriteMicros(), cell.getTtlMicros()));
         }
         return new Entry(getEntryKey(getPartition(value), rowKey), encoder.toArray(), rowKey);
     }
@@ -231,7 +231,7 @@ public final class IndexLayout {
         List<Cell> lastingCells = new ArrayList<>(1);
         for (Cell cell : expiringCells) {
             if (lastingCells.isEmpty()
-                    || cell.getTtlSeconds() > lastingCells.getLast().getTtlSeconds()) {
+                    || cell.getTtlMicros() > lastingCells.getLast().getTtlMicros()) {
                 lastingCells.add(cell);
             }
         }

@@ -20,12 +20,19 @@ public final class Cell {
     private static final int HAS_AGE = 1;
     private static final int HAS_KEY = 4;
     private static final int FLAG_BITS = 3;
+    private static final long MICROS_PER_SECOND = 1_000_000;
+
+    /** The position of {@link #ttlRoundingMicros} in the encoded TTL. Releases before 0.8.0 fail on a number with those bits. */
+    private static final int TTL_ROUNDING_SHIFT = Integer.SIZE;
 
     private final ByteView value;
     private int columnId;
     private @Nullable ByteView key;
     private long writeMicros;
     private int ttlSeconds;
+
+    /** By which {@link #ttlSeconds} exceeds the lifetime. Only a write that keeps the expiry time of an older cell needs it. */
+    private int ttlRoundingMicros;
 
     Cell() {
         value = new ByteView();
@@ -38,6 +45,14 @@ public final class Cell {
         this.value = value;
         this.writeMicros = writeMicros;
         this.ttlSeconds = ttlSeconds;
+    }
+
+    /** A cell whose lifetime need not be a whole number of seconds. */
+    public static Cell ofTtlMicros(
+            int columnId, @Nullable ByteView key, ByteView value, long writeMicros, long ttlMicros) {
+        Cell cell = new Cell(columnId, key, value, writeMicros, (int) Math.ceilDiv(ttlMicros, MICROS_PER_SECOND));
+        cell.ttlRoundingMicros = (int) (cell.ttlSeconds * MICROS_PER_SECOND - ttlMicros);
+        return cell;
     }
 
     public int getColumnId() {
@@ -59,6 +74,11 @@ public final class Cell {
     }
 
     /** The lifetime of the cell, or 0 if it never expires. */
+    public long getTtlMicros() {
+        return ttlSeconds * MICROS_PER_SECOND - ttlRoundingMicros;
+    }
+
+    /** {@link #getTtlMicros}, rounded up. */
     public int getTtlSeconds() {
         return ttlSeconds;
     }
@@ -67,8 +87,7 @@ public final class Cell {
     public long getRemainingMicros(long timestampMicros, ClockGaps gaps) {
         return ttlSeconds == 0 || timestampMicros == Long.MIN_VALUE
                 ? Long.MAX_VALUE
-                : gaps.computeExpiryMicros(writeMicros, ttlSeconds * 1_000_000L)
-                        - Timestamp.toClusterMicros(timestampMicros);
+                : gaps.computeExpiryMicros(writeMicros, getTtlMicros()) - Timestamp.toClusterMicros(timestampMicros);
     }
 
     /** Decodes the next cell of a row whose newest write time is {@code newestMicros} into this instance, and returns it. */
@@ -76,7 +95,9 @@ public final class Cell {
         int header = reader.readVarint();
         columnId = (header >>> FLAG_BITS) + EXACT_CLUSTERING;
         writeMicros = (header & HAS_AGE) == 0 ? newestMicros : newestMicros - reader.readVarlong();
-        ttlSeconds = (header & HAS_TTL) == 0 ? 0 : reader.readVarint();
+        long encodedTtl = (header & HAS_TTL) == 0 ? 0 : reader.readVarlong();
+        ttlSeconds = (int) encodedTtl;
+        ttlRoundingMicros = (int) (encodedTtl >>> TTL_ROUNDING_SHIFT);
         if ((header & HAS_KEY) == 0) {
             key = null;
         } else {
@@ -96,7 +117,7 @@ public final class Cell {
             writer.writeVarint(ageMicros);
         }
         if (ttlSeconds != 0) {
-            writer.writeVarint(ttlSeconds);
+            writer.writeVarint(encodeTtl());
         }
         if (key != null) {
             writer.writeView(key);
@@ -108,7 +129,7 @@ public final class Cell {
     int getEncodedLength(long newestMicros) {
         return getVarintLength((columnId - EXACT_CLUSTERING) << FLAG_BITS)
                 + (writeMicros == newestMicros ? 0 : getVarintLength(newestMicros - writeMicros))
-                + (ttlSeconds == 0 ? 0 : getVarintLength(ttlSeconds))
+                + (ttlSeconds == 0 ? 0 : getVarintLength(encodeTtl()))
                 + (key == null ? 0 : getVarintLength(key.getLength()) + key.getLength())
                 + getVarintLength(value.getLength())
                 + value.getLength();
@@ -117,6 +138,10 @@ public final class Cell {
     void clear() {
         key = null;
         value.clear();
+    }
+
+    private long encodeTtl() {
+        return (long) ttlRoundingMicros << TTL_ROUNDING_SHIFT | ttlSeconds;
     }
 
     private static int getVarintLength(long number) {

@@ -38,6 +38,12 @@ public final class Limits {
     /** The stored size of those rows, and of the expired rows that precede them. */
     public static final int MAX_LOCATED_BYTES = 32 << 20;
 
+    /** The stored size of the rows that one request changes or deletes by key in tables with a feed, whose events contain them. */
+    public static final int MAX_PREVIOUS_ROW_BYTES = 48 << 20;
+
+    /** So many bytes of the slices and computed keys that a request deletes are read, to find their index entries. */
+    public static final int MAX_DELETED_READ_BYTES = 1 << 20;
+
     private Limits() {}
 
     public static int checkTtl(long seconds) {

@@ -223,8 +223,8 @@ public final class StoredRow {
             long writeMicros = clampsOnlyTtlCells && cell.getTtlSeconds() == 0
                     ? cell.getWriteMicros()
                     : Math.min(cell.getWriteMicros(), Timestamp.toClusterMicros(nowMicros));
-            encoder.addCell(
-                    new Cell(cell.getColumnId(), cell.getKey(), cell.getValue(), writeMicros, cell.getTtlSeconds()));
+            encoder.addCell(Cell.ofTtlMicros(
+                    cell.getColumnId(), cell.getKey(), cell.getValue(), writeMicros, cell.getTtlMicros()));
         }
         return encoder.toArray();
     }

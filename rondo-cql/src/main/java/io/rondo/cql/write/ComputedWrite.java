@@ -17,6 +17,7 @@ import io.rondo.cql.where.ClusteringRestrictions;
 import io.rondo.cql.where.ComputedKeys;
 import io.rondo.protocol.row.Span;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.ToIntFunction;
@@ -27,15 +28,22 @@ import org.jspecify.annotations.Nullable;
  * of the row, so they are bound once for each row.
  *
  * @param readColumns those that its values and its TTL read
+ * @param calculationInputs those of {@code readColumns} from which it calculates a value or its TTL
  * @param condition replaces {@link WriteStatement#conditions}
  * @param testedColumns those that {@code condition} reads
  */
 record ComputedWrite(
-        Set<Column> readColumns, @Nullable Term condition, Set<Column> testedColumns, boolean hasComputedKey) {
-    private record OwnRow(int staticIndex, int rowIndex, ToIntFunction<Column> mutationCounts)
+        Set<Column> readColumns,
+        Set<Column> calculationInputs,
+        @Nullable Term condition,
+        Set<Column> testedColumns,
+        boolean hasComputedKey) {
+    /** @param readColumns collects the columns that the bound terms read */
+    private record OwnRow(int staticIndex, int rowIndex, ToIntFunction<Column> mutationCounts, List<Column> readColumns)
             implements StoredColumn.OwnRow {
         @Override
         public int getRowIndex(Column column) {
+            readColumns.add(column);
             return column.kind() == Column.Kind.STATIC ? staticIndex : rowIndex;
         }
 
@@ -73,7 +81,7 @@ record ComputedWrite(
         return hasKind(readColumns, Column.Kind.STATIC) || hasKind(testedColumns, Column.Kind.STATIC);
     }
 
-    private static boolean hasClusteredColumn(Set<Column> columns) {
+    static boolean hasClusteredColumn(Set<Column> columns) {
         return hasKind(columns, Column.Kind.REGULAR) || hasKind(columns, Column.Kind.CLUSTERING);
     }
 
@@ -106,7 +114,7 @@ record ComputedWrite(
                 }
                 if (locator != null) {
                     if (deletesRows) {
-                        program.addDelete(partition, locator);
+                        program.addDelete(layout, partition, locator);
                     } else {
                         rowIndexes.add(program.addRow(layout, partition, locator));
                     }
@@ -120,9 +128,14 @@ record ComputedWrite(
                         rowIndexes.add(program.addRow(layout, span.start(), isReturned));
                     }
                 }
+                int startIndex = program.getMutationCount();
+                boolean needsGroup = false;
                 for (int index = 0; index < rowIndexes.size(); index++) {
-                    addUpdates(staticIndex, rowIndexes.getInt(index), index == 0);
+                    needsGroup |= addUpdates(staticIndex, rowIndexes.getInt(index), index == 0);
                     addCheck(staticIndex, rowIndexes.getInt(index));
+                }
+                if (needsGroup) {
+                    program.groupUpdates(startIndex);
                 }
             }
         }
@@ -136,24 +149,40 @@ record ComputedWrite(
                     clustering, clustering.namesRows() ? rowKind : RowLocator.Kind.SLICE, bindings);
         }
 
-        private void addUpdates(int staticIndex, int rowIndex, boolean includesStaticRow) {
-            bindings.setOwnRow(new OwnRow(staticIndex, rowIndex, _ -> earlierMutationCount));
+        /** Returns whether the updates of the static row and of the other row would be wrong if they were evaluated in turn. */
+        private boolean addUpdates(int staticIndex, int rowIndex, boolean includesStaticRow) {
+            OwnRow ownRow = new OwnRow(staticIndex, rowIndex, _ -> earlierMutationCount, new ArrayList<>());
+            bindings.setOwnRow(ownRow);
             Term ttl = statement.ttl();
             Operand computedTtl = ttl != null && ttl.isDeferred() ? ttl.bind(bindings) : null;
             int ttlSeconds = computedTtl == null ? statement.bindTtlSeconds(bindings) : 0;
+            int ttlReadCount = ownRow.readColumns.size();
             List<Operation> staticOperations = WriteStatement.bindOperations(
                     bindings, includesStaticRow ? statement.staticUpdates() : List.of(), false);
             if (!staticOperations.isEmpty()) {
                 program.addUpdate(staticIndex, ttlSeconds, computedTtl, staticOperations);
             }
+            boolean needsLocatedRow = write.hasComputedKey
+                    && !staticOperations.isEmpty()
+                    && ownRow.readColumns.stream().anyMatch(column -> column.kind() != Column.Kind.STATIC);
+            ownRow.readColumns.subList(ttlReadCount, ownRow.readColumns.size()).clear();
             List<Operation> operations = WriteStatement.bindOperations(
-                    bindings, statement.rowUpdates(), statement.kind() == WriteStatement.Kind.INSERT);
+                    bindings,
+                    statement.rowUpdates(),
+                    statement.kind() == WriteStatement.Kind.INSERT && !statement.isStaticOnly());
             if (!write.hasComputedKey) {
                 operations = statement.bindExactClustering(operations, bindings).apply(program.getRowKey(rowIndex));
             }
-            if (!operations.isEmpty()) {
+            if (!operations.isEmpty() || needsLocatedRow) {
                 program.addUpdate(rowIndex, ttlSeconds, computedTtl, operations);
             }
+            // The first statement of a request reads the initial rows, which show none of its writes.
+            return needsLocatedRow
+                    || (earlierMutationCount > 0
+                            && !operations.isEmpty()
+                            && statement.staticUpdates().stream()
+                                    .anyMatch(update -> ownRow.readColumns.contains(
+                                            update.target().column())));
         }
 
         private void addCheck(int staticIndex, int rowIndex) {
@@ -162,9 +191,10 @@ record ComputedWrite(
                 bindings.setOwnRow(new OwnRow(
                         staticIndex,
                         rowIndex,
-                        column -> write.readColumns.contains(column) || statement.hasArithmeticOn(column)
+                        column -> write.calculationInputs.contains(column) || statement.hasArithmeticOn(column)
                                 ? earlierMutationCount
-                                : 0));
+                                : 0,
+                        new ArrayList<>()));
                 program.addCheck(new Check(statementIndex, write.condition.bind(bindings), 0));
             } else if (statement.isConditional()) {
                 program.addCheck(Check.ofPresence(

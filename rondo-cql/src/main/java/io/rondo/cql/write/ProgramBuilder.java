@@ -30,6 +30,7 @@ import io.rondo.cql.term.Bindings;
 import io.rondo.cql.type.Values;
 import io.rondo.protocol.bytes.ByteView;
 import io.rondo.protocol.bytes.ByteWriter;
+import io.rondo.protocol.ring.FeatureLevel;
 import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Span;
 import it.unimi.dsi.fastutil.ints.IntAVLTreeSet;
@@ -196,7 +197,19 @@ final class ProgramBuilder implements Bindings.ErrorCollector {
                 addComputedPart(computedKey::write);
             }
         }
-        addMutation(new Mutation.Update(rowIndex, ttlSeconds, operations, computedTtl, 0));
+        boolean hasExactTtl = computedTtl != null && getFeatureLevel().supportsRelease08();
+        addMutation(new Mutation.Update(rowIndex, ttlSeconds, operations, computedTtl, hasExactTtl, false, 0));
+    }
+
+    /** Makes the updates from {@code startIndex} on read the state before all of them. */
+    void groupUpdates(int startIndex) {
+        Features.checkAvailable(
+                getFeatureLevel(),
+                FeatureLevel.RELEASE_0_8,
+                "A statement whose static and regular columns depend on each other, after another write or with a computed key,");
+        for (int index = startIndex + 1; index < mutations.size(); index++) {
+            mutations.set(index, ((Mutation.Update) mutations.get(index)).markAsContinuation());
+        }
     }
 
     void addDelete(Span span) {
@@ -205,12 +218,20 @@ final class ProgramBuilder implements Bindings.ErrorCollector {
         addMutation(new Mutation.Delete(span.start(), span.end()));
     }
 
-    void addDelete(Partition partition, RowLocator locator) {
+    void addDelete(TableLayout layout, Partition partition, RowLocator locator) {
+        boolean publishesRow = layout.table().hasChangeFeed() && !locator.isSlice();
+        if (publishesRow) {
+            // The row is loaded under the limits on computed keys, and before any change is published.
+            addUpdate(addRow(layout, partition, locator), 0, List.of());
+        }
+        boolean readsRows = !publishesRow
+                && !layout.table().indexes().isEmpty()
+                && getFeatureLevel().supportsRelease08();
         Span span = partition.getSpan(Slice.ALL_ROWS);
         addToken(partition.token());
         addPart(2L * span.start().length);
         addComputedPart(locator::write);
-        addMutation(new Mutation.Delete(span.start(), span.end(), locator));
+        addMutation(new Mutation.Delete(span.start(), span.end(), locator, readsRows));
     }
 
     /** Declares the rows so far as those of LET clauses. */
@@ -284,10 +305,12 @@ final class ProgramBuilder implements Bindings.ErrorCollector {
         return program;
     }
 
+    private FeatureLevel getFeatureLevel() {
+        return requireNonNull(execution).getCluster().getFeatureLevel();
+    }
+
     private ProgramLogic buildLogic() {
-        Features.checkAvailable(
-                requireNonNull(execution).getCluster().getFeatureLevel(),
-                "Computing with stored values, OR, NOT, ELSE or LIMIT 1");
+        Features.checkAvailable(getFeatureLevel(), "Computing with stored values, OR, NOT, ELSE or LIMIT 1");
         if (branches.isEmpty()) {
             finishBranch(Operand.of(Values.ofBoolean(true)));
         }
@@ -309,7 +332,8 @@ final class ProgramBuilder implements Bindings.ErrorCollector {
                                 requireNonNull(execution)
                                         .getCluster()
                                         .getSchema()
-                                        .fenceVersion()));
+                                        .fenceVersion(),
+                                getFeatureLevel().supportsRelease08()));
         feedTableIds.clear();
         constraints.clear();
         return epilogue;

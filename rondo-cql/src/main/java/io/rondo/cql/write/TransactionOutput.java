@@ -103,10 +103,13 @@ sealed interface TransactionOutput {
                 Map<Integer, RowView> views = new HashMap<>();
                 for (int index = 0; index < sources.size(); index++) {
                     Column column = sources.get(index).column();
-                    byte[] value = views.computeIfAbsent(
-                                    sources.get(index).letRowIndex(),
-                                    rowIndex -> createView(lets.getLet(rowIndex), result, rowKeys))
-                            .getValue(column);
+                    int letRowIndex = sources.get(index).letRowIndex();
+                    // The view would take the partition key of an absent row from the static row.
+                    byte[] value = column.isPrimaryKey() && result.rows().get(letRowIndex) == null
+                            ? null
+                            : views.computeIfAbsent(
+                                            letRowIndex, rowIndex -> createView(lets.getLet(rowIndex), result, rowKeys))
+                                    .getValue(column);
                     byte[] key = elementKeys.get(index);
                     int length = value == null ? 0 : value.length;
                     queryBindings.addComputation(length);

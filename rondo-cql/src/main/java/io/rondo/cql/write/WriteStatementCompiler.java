@@ -21,6 +21,7 @@ import io.rondo.cql.where.ComputedKeys;
 import io.rondo.cql.where.WhereClause;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -33,10 +34,20 @@ final class WriteStatementCompiler {
     private final TermCompiler compiler;
     private final TableLayout layout;
     private final Lets lets;
-    private final OwnColumns readColumns;
+
+    /** Collects the columns of one value at a time; see {@link #finishValue}. */
+    private final OwnColumns valueColumns;
+
+    private final Set<Column> readColumns = new LinkedHashSet<>();
+    private final Set<Column> calculationInputs = new LinkedHashSet<>();
+
+    /** Those that the TTL and the assignments of static columns read. */
+    private final Set<Column> staticInputs = new LinkedHashSet<>();
+
     private final TermCompiler keyCompiler;
     private final TermCompiler valueCompiler;
     private final List<ColumnUpdate> updates = new ArrayList<>();
+    private int finishedArithmeticCount;
     private @Nullable JsonColumns jsonColumns;
     private @Nullable Function<Bindings, List<byte @Nullable []>> jsonParser;
 
@@ -44,9 +55,9 @@ final class WriteStatementCompiler {
         this.compiler = compiler;
         this.layout = compiler.getLayout();
         this.lets = lets;
-        readColumns = new OwnColumns(layout, lets);
+        valueColumns = new OwnColumns(layout, lets);
         keyCompiler = compiler.forStoredColumns(lets);
-        valueCompiler = compiler.forStoredColumns(readColumns);
+        valueCompiler = compiler.forStoredColumns(valueColumns);
     }
 
     static WriteStatement compile(TermCompiler compiler, Lets lets, DataStatement.Modification statement) {
@@ -71,6 +82,8 @@ final class WriteStatementCompiler {
         };
         Expression ttlSyntax = statement.using().ttl();
         Term ttl = ttlSyntax == null ? null : valueCompiler.compile(ttlSyntax, "[ttl]", NativeType.INT);
+        staticInputs.addAll(valueColumns.columns());
+        finishValue(false);
         ComputedWrite computed = compileComputedParts(statement.condition().relations(), where, ttl);
         List<ColumnCondition> conditions = computed != null
                 ? List.of()
@@ -98,7 +111,9 @@ final class WriteStatementCompiler {
                 statement.condition().kind(),
                 conditions,
                 isStaticOnly,
-                updates.stream().anyMatch(ColumnUpdate::isArithmetic),
+                updates.stream().anyMatch(ColumnUpdate::isArithmetic)
+                        || (!layout.hasCounters()
+                                && finishedArithmeticCount + keyCompiler.getStoredArithmeticCount() > 0),
                 statement.returning() != null,
                 kind == WriteStatement.Kind.DELETE_ROWS ? List.of() : selectConstraints(),
                 ttl,
@@ -107,7 +122,7 @@ final class WriteStatementCompiler {
                 computed);
         checkKeys(compiled);
         if (compiled.isConditional()
-                || !readColumns.columns().isEmpty()
+                || !readColumns.isEmpty()
                 || updates.stream().anyMatch(ColumnUpdate::revealsStoredValue)) {
             compiler.getSchema().addRevealedTable(layout.table());
         }
@@ -121,13 +136,36 @@ final class WriteStatementCompiler {
         return compiled;
     }
 
+    /** Adds the {@code steps} of the assignment that has just been compiled. */
+    private void addUpdates(List<ColumnUpdate> steps) {
+        updates.addAll(steps);
+        if (steps.getFirst().target().isStatic()) {
+            staticInputs.addAll(valueColumns.columns());
+        }
+        finishValue(steps.stream().anyMatch(ColumnUpdate::isArithmetic));
+    }
+
+    /**
+     * Records the columns that have been read since the last call.
+     *
+     * @param isArithmetic whether they are the operands of an {@link Operation}, which the compiler of terms does not count
+     */
+    private void finishValue(boolean isArithmetic) {
+        if (isArithmetic || valueCompiler.getStoredArithmeticCount() > finishedArithmeticCount) {
+            calculationInputs.addAll(valueColumns.columns());
+        }
+        finishedArithmeticCount = valueCompiler.getStoredArithmeticCount();
+        readColumns.addAll(valueColumns.columns());
+        valueColumns.columns().clear();
+    }
+
     /** Null if the statement needs no {@link ComputedWrite}. */
     private @Nullable ComputedWrite compileComputedParts(
             List<Relation> conjuncts, WhereClause where, @Nullable Term ttl) {
         boolean hasComputedKey = ComputedKeys.isComputed(where.getClustering());
         if (hasComputedKey) {
             ComputedKeys.checkLocatable(where.getClustering());
-        } else if (readColumns.columns().isEmpty()
+        } else if (readColumns.isEmpty()
                 && (ttl == null || !ttl.isDeferred())
                 && conjuncts.stream().allMatch(ColumnCondition::matches)) {
             return null;
@@ -137,13 +175,12 @@ final class WriteStatementCompiler {
         Term condition = conjuncts.isEmpty()
                 ? null
                 : new ConditionCompiler(compiler.forStoredColumns(tested), lets, true).compileConjunction(conjuncts);
-        ComputedWrite computed = new ComputedWrite(readColumns.columns(), condition, tested.columns(), hasComputedKey);
-        if (computed.readsClusteredRow()
+        if (ComputedWrite.hasClusteredColumn(staticInputs)
                 && where.hasIn(Column.Kind.CLUSTERING)
                 && updates.stream().anyMatch(update -> update.target().isStatic())) {
-            throw invalid("A statement that reads the columns of several rows cannot write a static column");
+            throw invalid("The value and the TTL of a static column cannot read the columns of several rows");
         }
-        return computed;
+        return new ComputedWrite(readColumns, calculationInputs, condition, tested.columns(), hasComputedKey);
     }
 
     private List<RowConstraints> selectConstraints() {
@@ -175,7 +212,7 @@ final class WriteStatementCompiler {
             if (column.isPrimaryKey()) {
                 key.add(new Relation(new Expression.Identifier(column.name()), Relation.Operator.EQUAL, value));
             } else {
-                updates.add(ColumnUpdate.compileValue(valueCompiler, ColumnPath.of(column), value));
+                addUpdates(List.of(ColumnUpdate.compileValue(valueCompiler, ColumnPath.of(column), value)));
             }
         }
         return WhereClause.compile(keyCompiler, key);
@@ -201,14 +238,14 @@ final class WriteStatementCompiler {
             if (wasReplaced != null && (wasReplaced || isReplaced)) {
                 throw CqlException.syntax("Multiple incompatible setting of column " + column.name());
             }
-            updates.addAll(steps);
+            addUpdates(steps);
         }
         return WhereClause.compile(keyCompiler, update.where());
     }
 
     private WhereClause compileDelete(DataStatement.Delete delete) {
         for (Expression target : delete.targets()) {
-            updates.add(ColumnUpdate.ofDeletion(ColumnPath.compile(valueCompiler, target)));
+            addUpdates(List.of(ColumnUpdate.ofDeletion(ColumnPath.compile(valueCompiler, target))));
         }
         return WhereClause.compile(keyCompiler, delete.where());
     }

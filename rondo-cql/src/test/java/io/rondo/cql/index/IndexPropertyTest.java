@@ -19,7 +19,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Runs random requests on a table with indexes, and compares each lookup with a scan. */
-class IndexPropertyTest {
+public class IndexPropertyTest {
     private static final int VALUE_COUNT = 6;
 
     @ParameterizedTest
@@ -48,15 +48,12 @@ class IndexPropertyTest {
 
             long entryCount = countLiveEntries(session);
             int rowCount = compareLookups(session, "c", clusteringKind) + compareLookups(session, "v", regularKind);
-            // The row of a deletion by a computed key may be unknown to the command.
-            if (!request.contains("c = f.c")) {
-                assertThat(entryCount).as(request).isEqualTo(rowCount);
-            }
+            assertThat(entryCount).as(request).isEqualTo(rowCount);
         }
         assertThat(violationCount > 0).isEqualTo(seed > 1);
     }
 
-    static long countLiveEntries(TestSession session) {
+    public static long countLiveEntries(TestSession session) {
         Set<Integer> indexIds = session.getSchema()
                 .getTables()
                 .flatMap(table -> table.indexes().stream())

@@ -19,6 +19,7 @@ import io.rondo.protocol.api.ReadResult;
 import io.rondo.protocol.api.SizeQuery;
 import io.rondo.protocol.api.SnapshotQuery;
 import io.rondo.protocol.api.Workspace;
+import io.rondo.protocol.execution.EngineEvaluator;
 import io.rondo.protocol.host.Clock;
 import io.rondo.protocol.replica.FilteredRead;
 import io.rondo.protocol.ring.ClockGaps;
@@ -71,6 +72,12 @@ public final class CheckedDatabase implements Database, Clock, LocalExpiry.Repli
     private boolean hasSeenLargeRows;
     private boolean hidesExpiredRows = true;
     private boolean isInputOversized;
+    private EngineEvaluator evaluator;
+
+    /** Runs further commands in the engine's workspace, and without advancing the time. */
+    public void setEvaluator(EngineEvaluator newEvaluator) {
+        evaluator = newEvaluator;
+    }
 
     /** False below feature level 0.7.0. */
     public void setHidesExpiredRows(boolean isHiding) {
@@ -93,6 +100,10 @@ public final class CheckedDatabase implements Database, Clock, LocalExpiry.Repli
 
     public void advanceSeconds(long seconds) {
         nowMicros += seconds * 1_000_000;
+    }
+
+    public void advanceMicros(long micros) {
+        nowMicros += micros;
     }
 
     public void appendGap(ClockGaps.Gap gap) {
@@ -260,7 +271,7 @@ public final class CheckedDatabase implements Database, Clock, LocalExpiry.Repli
                     .sum();
             fetchedBytes += Math.min(inputBytes, command.getMaxInputBytes());
         }
-        long timestampMicros = ++nowMicros + timestampLeadMicros;
+        long timestampMicros = (evaluator == null ? ++nowMicros : nowMicros) + timestampLeadMicros;
         Arrays.stream(command.getTokens()).forEach(token -> committedMicrosByToken.put(token, timestampMicros));
         if (isNextCommandDropped) {
             isNextCommandDropped = false;
@@ -268,6 +279,11 @@ public final class CheckedDatabase implements Database, Clock, LocalExpiry.Repli
                 command.recordLoss(new CheckedWorkspace(command), token, timestampMicros);
             }
             callback.onFailure(Failure.TIMEOUT);
+            return;
+        }
+        if (evaluator != null) {
+            callback.onSuccess(evaluator.executeCommand(
+                    command, rows, GarbageFilter.ofTime(timestampMicros, gaps), timestampMicros));
             return;
         }
         CheckedWorkspace workspace = new CheckedWorkspace(command);

@@ -80,6 +80,7 @@ public final class TestSession {
         SchemaStatement statement = (SchemaStatement) StatementParser.parse(cql).statement();
         SchemaEditor editor = new SchemaEditor(schema, "ks", new Replication(List.of("dc1"), 3));
         editor.setFeatureLevel(featureLevel);
+        editor.setHasArchive(true);
         schema = editor.apply(statement);
         if (statement instanceof SchemaStatement.CreateIndex create) {
             // No build runs, so the table must be empty.

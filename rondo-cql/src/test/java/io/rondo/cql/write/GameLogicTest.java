@@ -127,12 +127,11 @@ final class GameLogicTest {
         String increment =
                 "UPDATE wallets USING TTL coalesce(ttl(gems), 60) SET gems = coalesce(gems, 0) + 1 WHERE player = 1";
         write(increment);
-        long firstWriteMicros = Long.parseLong(selectWallet("writetime(gems)"));
         session.getDatabase().advanceSeconds(10);
         write(increment);
         write(increment);
         assertThat(selectWallet("gems, ttl(gems), writetime(gems)"))
-                .isEqualTo("3, 50, " + (firstWriteMicros + 10_000_000));
+                .isEqualTo("3, 50, " + session.getDatabase().getClusterMicros());
         session.getDatabase().advanceSeconds(50);
         write(increment);
         assertThat(selectWallet("gems, ttl(gems)")).isEqualTo("1, 60");

@@ -26,7 +26,12 @@ import org.jspecify.annotations.Nullable;
 
 /** The rows of one execution. It keeps only the last write to each key, so a batch on a hot row yields one write. */
 final class BatchWorkspace implements Workspace {
-    /** The state before the first command that lacks rows. */
+    /**
+     * The state before the first command that lacks rows.
+     *
+     * @param writtenBytes includes the changes that this command has already published, which only one of release 0.7.0 does. The
+     *     count decides where a transaction ends, so it must equal that of such a replica.
+     */
     private record Checkpoint(
             NavigableMap<byte[], Write> keyWrites,
             int intervalDeleteCount,
@@ -65,6 +70,7 @@ final class BatchWorkspace implements Workspace {
     private long writtenBytes;
     private long stepCount;
     private int commandIndex;
+    private int earlierChangeCount;
     private List<TokenRows> inputs = List.of();
     private List<Command> inputCommands = List.of();
 
@@ -119,7 +125,7 @@ final class BatchWorkspace implements Workspace {
         }
         if (checkpoint == null) {
             checkpoint = new Checkpoint(
-                    new TreeMap<>(keyWrites), intervalDeletes.size(), changes.size(), writtenBytes, stepCount);
+                    new TreeMap<>(keyWrites), intervalDeletes.size(), earlierChangeCount, writtenBytes, stepCount);
             missingSpans = new ArrayList<>();
         }
         missingSpans.add(missing);
@@ -238,6 +244,7 @@ final class BatchWorkspace implements Workspace {
     /** Attributes the following changes to the command at {@code index} of the transaction. */
     void setCommandIndex(int index) {
         commandIndex = index;
+        earlierChangeCount = changes.size();
     }
 
     /** In the order of the commands. */
