@@ -1,0 +1,23 @@
+# A comparison with a plain interpreter
+
+## Problem
+
+Six bugs of 0.7.0 were in the evaluation of statements, and each needed two features together: a static column and a computed key, a computed key and the feed, or two numeric types.
+The tests had examples of each feature alone, and random expressions on one row of bigints.
+
+## Decisions
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| The reference | An interpreter of generated syntax trees. It copies all rows for each statement, and uses no production class. | Cassandra lacks these statements. A second mode of the production evaluator would share its compiler, which had four of the six bugs. |
+| The workspace | The engine's `Evaluation`, through `EngineEvaluator` | The unit tests' workspace has every row loaded, so it never rolls back, and could not show W236. |
+| A batch with an error and a later false condition | Either answer passes. | Neither applies anything, and the documentation gives no order. |
+
+After each request it compares the result, every cell with its TTL and write time, each index lookup, the number of index entries, and the rows that the changes add up to.
+Half of the seeds run at the feature level of 0.7.0, where a statement must be right or refused.
+
+A model wrote both the fixes and the interpreter, in that order, so the rules for types are the same model's reading of the documentation twice.
+
+## Not covered
+
+Text, sets, user-defined types, bind markers, decimal division, clock steps, and several commands in one transaction. The simulator has the last.
