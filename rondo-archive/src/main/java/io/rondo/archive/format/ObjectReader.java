@@ -1,6 +1,7 @@
 package io.rondo.archive.format;
 
 import io.rondo.archive.store.MissingObjectException;
+import io.rondo.archive.store.OfflineObjectException;
 import io.rondo.archive.store.TruncatedObjectException;
 import io.rondo.protocol.txn.LogInterval;
 import java.io.IOException;
@@ -107,7 +108,7 @@ public final class ObjectReader {
     static byte[] fetchBytes(Archive archive, String key, long offset, int length) throws IOException {
         try {
             return archive.getStore().get(key, offset, length);
-        } catch (MissingObjectException | TruncatedObjectException e) {
+        } catch (MissingObjectException | TruncatedObjectException | OfflineObjectException e) {
             throw new UnreadableObjectException(key, String.valueOf(e.getMessage()));
         }
     }

@@ -3,6 +3,7 @@ package io.rondo.archive.store;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -10,6 +11,7 @@ import software.amazon.awssdk.core.exception.SdkClientException;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.InvalidObjectStateException;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 
@@ -17,11 +19,20 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
 final class S3Store implements ObjectStore {
     private static final int RANGE_NOT_SATISFIABLE = 416;
 
+    /** Twice the time for which the client waits for an answer. */
+    private static final Duration STALL_TIMEOUT = Duration.ofSeconds(60);
+
     private final S3Client client;
     private final String bucket;
     private final String keyPrefix;
+    private final Duration stallTimeout;
 
     S3Store(String bucket, String keyPrefix) {
+        this(bucket, keyPrefix, STALL_TIMEOUT);
+    }
+
+    S3Store(String bucket, String keyPrefix, Duration stallTimeout) {
+        this.stallTimeout = stallTimeout;
         this.bucket = bucket;
         this.keyPrefix = keyPrefix;
         try {
@@ -103,8 +114,21 @@ final class S3Store implements ObjectStore {
     }
 
     private void putObject(String key, Supplier<RequestBody> body) throws IOException {
-        sendRequest(
-                key, () -> client.putObject(request -> request.bucket(bucket).key(keyPrefix + key), body.get()));
+        WatchedUpload upload = new WatchedUpload(stallTimeout);
+        try {
+            upload.runUpload(() -> {
+                RequestBody contents = body.get();
+                client.putObject(
+                        request -> request.bucket(bucket).key(keyPrefix + key),
+                        RequestBody.fromContentProvider(
+                                () -> upload.watchStream(
+                                        contents.contentStreamProvider().newStream()),
+                                contents.optionalContentLength().orElseThrow(),
+                                contents.contentType()));
+            });
+        } catch (IOException e) {
+            throw new IOException(formatLocation(key) + ": " + e.getMessage(), e);
+        }
     }
 
     /** Returns no bytes for a {@code range} that starts after the object's end. */
@@ -126,6 +150,8 @@ final class S3Store implements ObjectStore {
             return request.get();
         } catch (NoSuchKeyException e) {
             throw new MissingObjectException(formatLocation(key));
+        } catch (InvalidObjectStateException e) {
+            throw new OfflineObjectException(formatLocation(key));
         } catch (SdkException | UncheckedIOException e) {
             throw new IOException(formatLocation(key) + ": " + e.getMessage(), e);
         }
