@@ -6,10 +6,13 @@ import static org.awaitility.Awaitility.await;
 import com.datastax.oss.driver.api.core.CqlSession;
 import com.datastax.oss.driver.api.core.servererrors.InvalidQueryException;
 import com.fasterxml.jackson.databind.JsonNode;
+import io.rondo.archive.catalog.CatalogLoader;
+import io.rondo.archive.catalog.Retention;
 import io.rondo.archive.format.Archive;
 import io.rondo.archive.format.SegmentKey;
 import io.rondo.server.format.Json;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -18,12 +21,15 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.awaitility.core.ConditionFactory;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Blocks chosen uploads with files in the store, and checks that no command reports success without them. */
+@Timeout(value = 5, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class ArchiveLogIT {
     private static final int ROW_COUNT = 50;
     private static final int BLOCKED_SEGMENT_COUNT = 50;
@@ -100,6 +106,65 @@ class ArchiveLogIT {
             }
         }
         assertThat(readStatus().get("restorable")).hasSize(1);
+        String cursorOption = "--cursor-file " + directory.resolve("cursor");
+        assertHasAllRows(readFeed(cursorOption));
+        checkFeedStartsDuringRetention(cursorOption);
+    }
+
+    /** X216. Each listing starts with a read of the descriptor. Named pipes hold the feed between its listings of the catalog and of the log. */
+    private void checkFeedStartsDuringRetention(String cursorOption) throws Exception {
+        Path descriptor = getStore().resolve("descriptor");
+        byte[] contents = Files.readAllBytes(descriptor);
+        try (Archive archive = Archive.openExisting(getLocation(), "")) {
+            List<String> expiredKeys = Retention.findExpiredObjects(new CatalogLoader(archive).loadCatalog(), 0);
+            assertThat(expiredKeys).anyMatch(key -> key.startsWith(SegmentKey.PREFIX));
+            replaceWithPipe(descriptor);
+            var feed = CompletableFuture.supplyAsync(() -> readFeed(cursorOption), task -> new Thread(task).start());
+            for (int readCount = 1; readCount <= 3; readCount++) {
+                try (OutputStream pipe = Files.newOutputStream(descriptor)) {
+                    if (readCount < 3) {
+                        replaceWithPipe(descriptor);
+                    } else {
+                        archive.deleteObjects(expiredKeys);
+                        archive.getStore().put("descriptor", contents);
+                    }
+                    pipe.write(contents);
+                }
+            }
+            assertThat(feed.join()).isEqualTo(new TestCluster.CommandResult(0, "", ""));
+        }
+    }
+
+    private static void replaceWithPipe(Path file) throws IOException, InterruptedException {
+        Files.delete(file);
+        assertThat(new ProcessBuilder("mkfifo", file.toString()).start().waitFor())
+                .isZero();
+    }
+
+    /** W300: nothing tells a cluster that has moved as a whole from a copy of it. */
+    @Test
+    void clusterAtOtherAddressesWritesTheArchiveOnlyOnRequest() throws Exception {
+        try (TestCluster cluster = new TestCluster(directory.resolve("cluster"))) {
+            cluster.start("--nodes 1 --replication-factor 1");
+            String start = "archive start --location " + getLocation();
+            assertThat(startAdmin(cluster, start).join().exitCode()).isZero();
+            cluster.run("set-address --node 1 --addresses " + cluster.getHost(2));
+            JsonNode status = readStatus();
+            cluster.run("restart --node 1");
+            try (CqlSession session = cluster.connect(2)) {
+                createTable(session);
+                session.execute("ALTER TABLE game.wallets WITH cdc = true");
+                insertRows(session);
+            }
+            POLLER.until(() -> cluster.readMetric(2, "rondo_archive_spool_bytes") > 0
+                    || !readStatus().get("size_bytes").equals(status.get("size_bytes")));
+
+            assertThat(TestCluster.runSuccessfully("admin", "archive", "status", "--host", cluster.getHost(2)))
+                    .contains("had other addresses");
+            assertThat(readStatus().get("size_bytes")).isEqualTo(status.get("size_bytes"));
+
+            TestCluster.runSuccessfully(("admin " + start + " --host " + cluster.getHost(2)).split(" ", -1));
+        }
         assertHasAllRows(readFeed(""));
     }
 

@@ -244,6 +244,11 @@ public final class Membership {
         return context.identity.hostId();
     }
 
+    /** The address at which this node runs. Thread-safe. */
+    public Address getAddress() {
+        return context.descriptor.address();
+    }
+
     /** Whether this node runs at {@code address}, or its cluster state registers it there. Thread-safe. */
     public boolean isOwnAddress(Address address) {
         return address.equals(context.descriptor.address()) || address.equals(context.findRegisteredAddress());

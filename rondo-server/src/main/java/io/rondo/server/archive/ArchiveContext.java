@@ -14,6 +14,7 @@ record ArchiveContext(
         int nodeId,
         EngineGroup engines,
         Membership membership,
+        OwnerCheck ownerCheck,
         Path directory,
         BackgroundBudget budget) {
     long getClusterMicros() {

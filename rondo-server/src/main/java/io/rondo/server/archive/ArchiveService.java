@@ -39,6 +39,7 @@ public final class ArchiveService {
     private final int nodeId;
     private final EngineGroup engines;
     private final Membership membership;
+    private final OwnerCheck ownerCheck;
     private final Path dataDirectory;
     private final BackgroundBudget budget;
     private final StreamingBudget baseBudget;
@@ -61,6 +62,7 @@ public final class ArchiveService {
         this.nodeId = nodeId;
         this.engines = engines;
         this.membership = membership;
+        this.ownerCheck = new OwnerCheck(membership, nodeId);
         this.dataDirectory = dataDirectory;
         this.budget = budget;
         this.baseBudget = StreamingBudget.create(baseBytesPerSecond);
@@ -152,6 +154,7 @@ public final class ArchiveService {
         try (Archive archive = openArchive(options)) {
             if (mayCreate) {
                 archive.createIfAbsent();
+                ownerCheck.takeOwnership(archive);
             }
             archive.checkPresence();
             return AdminResult.accept("found the archive");
@@ -194,7 +197,14 @@ public final class ArchiveService {
             if (target != null) {
                 Archiver started = new Archiver(
                         new ArchiveContext(
-                                openArchive(target.options()), target, nodeId, engines, membership, directory, budget),
+                                openArchive(target.options()),
+                                target,
+                                nodeId,
+                                engines,
+                                membership,
+                                ownerCheck,
+                                directory,
+                                budget),
                         () -> diskPressure.get() != DiskPressure.NONE);
                 started.start(baseBudget.outbound());
                 archiver = started;

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
@@ -37,6 +38,9 @@ final class Archiver {
     private final LogWriter logWriter;
     private final List<Thread> threads = new ArrayList<>();
     private final Map<String, String> errorsByTask = new ConcurrentSkipListMap<>();
+    /** Opens once this node has found that its cluster owns the archive. A running node cannot change its cluster. */
+    private final CountDownLatch ownership = new CountDownLatch(1);
+
     private volatile boolean isStopped;
 
     Archiver(ArchiveContext context, BooleanSupplier diskPressureCheck) throws IOException {
@@ -53,17 +57,18 @@ final class Archiver {
                 / TimeUnit.MICROSECONDS.convert(SEAL_INTERVAL)
                 / MIN_SEGMENTS_PER_RETENTION;
         startTask("seal", SEAL_INTERVAL, () -> logWriter.sealIntervals(System.nanoTime() + SEAL_INTERVAL.toNanos()));
-        startTask(
+        startTask("owner", INTERVAL, this::checkOwner);
+        startStoreTask(
                 "upload",
                 UPLOAD_INTERVAL,
                 () -> logWriter.uploadSegments(System.nanoTime() + UPLOAD_INTERVAL.toNanos()));
-        startTask(
+        startStoreTask(
                 "merge",
                 SEAL_INTERVAL.multipliedBy(SegmentMerger.FAN_IN / 2),
                 () -> merger.mergeSegments(context.nodeId(), maxSequenceCount));
-        startTask("base", INTERVAL, new BaseWriter(context, baseThrottle)::writeRequestedBases);
-        startTask("survey", INTERVAL, surveyor::surveyIfDue);
-        startTask("scrub", INTERVAL, surveyor::scrubIfDue);
+        startStoreTask("base", INTERVAL, new BaseWriter(context, baseThrottle)::writeRequestedBases);
+        startStoreTask("survey", INTERVAL, surveyor::surveyIfDue);
+        startStoreTask("scrub", INTERVAL, surveyor::scrubIfDue);
     }
 
     List<String> listErrors() {
@@ -99,6 +104,22 @@ final class Archiver {
     void interruptTasks() {
         isStopped = true;
         threads.forEach(Thread::interrupt);
+    }
+
+    private void checkOwner() throws IOException {
+        boolean isSurveyor = surveyor.isLowestLiveNode();
+        if (ownership.getCount() > 0 || isSurveyor) {
+            context.ownerCheck().checkOwner(context.archive(), isSurveyor);
+            ownership.countDown();
+        }
+    }
+
+    /** Starts a task that writes to the store. Only the cluster that owns the archive runs it. */
+    private void startStoreTask(String name, Duration interval, Task task) {
+        startTask(name, interval, () -> {
+            ownership.await();
+            task.runOnce();
+        });
     }
 
     private void startTask(String name, Duration interval, Task task) {

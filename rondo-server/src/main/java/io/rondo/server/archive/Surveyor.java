@@ -80,7 +80,7 @@ final class Surveyor {
         lastContents = null;
     }
 
-    private boolean isLowestLiveNode() {
+    boolean isLowestLiveNode() {
         return requireNonNull(context.membership().getState()).nodes().stream()
                 .noneMatch(node -> node.id() < context.nodeId()
                         && context.membership().getHealth(node.id()).isUp());
