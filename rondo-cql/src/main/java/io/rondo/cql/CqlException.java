@@ -21,7 +21,7 @@ public class CqlException extends RuntimeException {
 
     /** Whether the statement or its values are the cause, rather than the state of the cluster or the role. */
     public boolean isValidationError() {
-        return code == ErrorCode.INVALID || code == ErrorCode.FUNCTION_FAILURE;
+        return code == ErrorCode.INVALID || code == ErrorCode.SYNTAX_ERROR || code == ErrorCode.FUNCTION_FAILURE;
     }
 
     public void throwUnlessValidationError() {

@@ -11,6 +11,8 @@ import it.unimi.dsi.fastutil.longs.LongIterator;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,9 +23,17 @@ public final class OutcomeLookup implements Callback<ReadResult> {
     private final Execution execution;
     private final RequestId id;
     private final LongIterator remainingTokens;
-    private final Consumer<@Nullable Outcome> continuation;
+    private final boolean skipsAborts;
+    private final ObjLongConsumer<@Nullable Outcome> continuation;
+    private long token;
 
-    private OutcomeLookup(Execution execution, RequestId id, LongSet tokens, Consumer<@Nullable Outcome> continuation) {
+    private OutcomeLookup(
+            Execution execution,
+            RequestId id,
+            LongSet tokens,
+            boolean skipsAborts,
+            ObjLongConsumer<@Nullable Outcome> continuation) {
+        this.skipsAborts = skipsAborts;
         this.execution = execution;
         this.id = id;
         this.remainingTokens = tokens.iterator();
@@ -36,7 +46,23 @@ public final class OutcomeLookup implements Callback<ReadResult> {
      */
     public static void findOutcome(
             Execution execution, RequestId id, LongSet tokens, Consumer<@Nullable Outcome> continuation) {
-        new OutcomeLookup(execution, id, tokens, continuation).readNextToken();
+        new OutcomeLookup(execution, id, tokens, false, (outcome, _) -> continuation.accept(outcome)).readNextToken();
+    }
+
+    /** Passes to {@code continuation} the one of {@code tokens} in which the request has run, or else the first. A single one needs no read. */
+    public static void selectStatusToken(Execution execution, RequestId id, LongSet tokens, LongConsumer continuation) {
+        long firstToken = tokens.iterator().nextLong();
+        if (tokens.size() == 1) {
+            continuation.accept(firstToken);
+            return;
+        }
+        new OutcomeLookup(
+                        execution,
+                        id,
+                        tokens,
+                        true,
+                        (outcome, token) -> continuation.accept(outcome == null ? firstToken : token))
+                .readNextToken();
     }
 
     /** Whether a write that has reached the database can end with {@code error} although it has a stored result. */
@@ -54,10 +80,10 @@ public final class OutcomeLookup implements Callback<ReadResult> {
                     OwnedOutcome.decodeRow(
                             rows.isEmpty() ? null : rows.getFirst().value()),
                     execution.getCaller().findRequester());
-            if (stored == null) {
+            if (stored == null || (skipsAborts && stored.outcome().status() == Status.ABORTED)) {
                 readNextToken();
             } else {
-                continuation.accept(stored.outcome());
+                continuation.accept(stored.outcome(), token);
             }
         });
     }
@@ -69,9 +95,10 @@ public final class OutcomeLookup implements Callback<ReadResult> {
 
     private void readNextToken() {
         if (remainingTokens.hasNext()) {
-            execution.getDatabase().read(List.of(Span.ofKey(id.getOutcomeKey(remainingTokens.nextLong()))), this);
+            token = remainingTokens.nextLong();
+            execution.getDatabase().read(List.of(Span.ofKey(id.getOutcomeKey(token))), this);
         } else {
-            execution.getCostMeter().runAtLowPriority(() -> continuation.accept(null));
+            execution.getCostMeter().runAtLowPriority(() -> continuation.accept(null, token));
         }
     }
 }

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * An entry of the row under a {@link RequestId}. Roles that may modify none of each other's tables can each store one, so that
- * none can take the ID of another's request and give it a wrong status. For the same reason, an abort has the owner of its query.
+ * none can take the ID of another's request and give it a wrong status. For the same reason, an abort has the owner of its query if that names a table.
  *
  * @param owner null if the outcome decides the requests of all roles. Alone in its row, it is stored as a plain {@link Outcome}.
  */
@@ -89,6 +89,10 @@ record OwnedOutcome(@Nullable Owner owner, Outcome outcome) {
 
     boolean hasRun() {
         return outcome.status() == Status.APPLIED || outcome.status() == Status.NOT_APPLIED;
+    }
+
+    boolean abortsEveryRole() {
+        return owner == null && outcome.status() == Status.ABORTED;
     }
 
     /** Adds this entry to the row of each of {@code keys}. */

@@ -3,6 +3,7 @@ package io.rondo.cql.command;
 import static io.rondo.cql.CqlException.invalid;
 
 import io.rondo.cql.CqlException;
+import io.rondo.cql.command.StatusCommand.AbortScope;
 import io.rondo.cql.horizon.Horizon;
 import io.rondo.cql.horizon.InheritedLoss;
 import io.rondo.cql.plan.Requester;
@@ -86,6 +87,10 @@ public record RequestGuard(
 
     static RequestGuard createBeforeUpgrade(RequestId id) {
         return new RequestGuard(id, Proof.AGE_BEFORE_UPGRADE, LossRule.EARLIER_TIME, UNUSED_RANGES, 0, null);
+    }
+
+    public RequestGuard withRequester(@Nullable Requester newRequester) {
+        return new RequestGuard(id, proof, lossRule, ranges, inheritedLossMicros, newRequester);
     }
 
     static void write(@Nullable RequestGuard guard, ByteWriter writer) {
@@ -183,7 +188,7 @@ public record RequestGuard(
      */
     @Nullable
     OwnedOutcome settleStatus(
-            Workspace workspace, long timestampMicros, long token, List<OwnedOutcome> reported, boolean isAbortOwned) {
+            Workspace workspace, long timestampMicros, long token, List<OwnedOutcome> reported, AbortScope abortScope) {
         if (reported.isEmpty()) {
             checkAgeBeforeUpgrade(timestampMicros);
         }
@@ -192,7 +197,12 @@ public record RequestGuard(
             entries.addAll(OwnedOutcome.readRow(workspace, id.getOutcomeKey(token)));
         }
         OwnedOutcome stored = OwnedOutcome.findForQuery(entries, requester);
-        if (stored != null) {
+        boolean needsWiderAbort = abortScope == AbortScope.EVERY_ROLE
+                && stored != null
+                && stored.outcome().status() == Status.ABORTED
+                && entries.stream().noneMatch(OwnedOutcome::abortsEveryRole)
+                && !mayBeDeleted(workspace, timestampMicros, token);
+        if (stored != null && !needsWiderAbort) {
             checkKnown(stored.outcome());
             return stored;
         }
@@ -212,7 +222,7 @@ public record RequestGuard(
             throw createLossError(workspace, token);
         }
         // A late copy of the request finds this until it is deleted, and the horizon from then on.
-        OwnedOutcome abort = OwnedOutcome.create(isAbortOwned ? requester : null, Outcome.ABORTED);
+        OwnedOutcome abort = OwnedOutcome.create(abortScope == AbortScope.OWNER ? requester : null, Outcome.ABORTED);
         abort.appendTo(workspace, List.of(id.getOutcomeKey(token)));
         return abort;
     }

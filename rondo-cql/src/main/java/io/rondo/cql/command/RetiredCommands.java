@@ -27,7 +27,7 @@ final class RetiredCommands {
                 new StatusCommand(
                         reader.readLong(),
                         RequestGuard.createBeforeUpgrade(new RequestId(reader.readRaw(RequestId.LENGTH))),
-                        false,
+                        StatusCommand.AbortScope.EVERY_ROLE_IF_FIRST,
                         Command.ANY_SCHEMA_VERSION);
             case UNRECORDED_RECLAIM -> UnrecordedReclaimCommand.read(reader);
             case RECLAIM -> ReclaimCommand.read(reader, false);

@@ -16,12 +16,18 @@ import org.jspecify.annotations.Nullable;
 /**
  * Settles the status of a request in one token. If the request has not run, it is fenced off as aborted. The answer is
  * stored apart from the outcome, where it never expires.
- *
- * @param isAbortOwned whether an abort stops only the requests of the querying role, and those on tables that it may modify.
- *     False below feature level 0.7.0.
  */
-public record StatusCommand(long token, RequestGuard guard, boolean isAbortOwned, long schemaVersion)
+public record StatusCommand(long token, RequestGuard guard, AbortScope abortScope, long schemaVersion)
         implements Command {
+    /** Whose requests an abort stops. The ordinal is encoded. */
+    public enum AbortScope {
+        /** As {@link #EVERY_ROLE}, unless the role has an abort of the scope {@link #OWNER} already. For releases before 0.8.0. */
+        EVERY_ROLE_IF_FIRST,
+        /** Those of the querying role, and those on tables that it may modify. */
+        OWNER,
+        EVERY_ROLE
+    }
+
     @Override
     public long getSchemaVersion() {
         return schemaVersion;
@@ -64,8 +70,8 @@ public record StatusCommand(long token, RequestGuard guard, boolean isAbortOwned
                     .writeRaw(guard.id().uuid());
         } else {
             RequestGuard.write(guard, writer.writeByte(Commands.STATUS).writeLong(token));
-            if (isAbortOwned) {
-                writer.writeBoolean(true);
+            if (abortScope != AbortScope.EVERY_ROLE_IF_FIRST) {
+                writer.writeByte(abortScope.ordinal());
             }
         }
         return writer.toArray();
@@ -75,14 +81,14 @@ public record StatusCommand(long token, RequestGuard guard, boolean isAbortOwned
         return new StatusCommand(
                 reader.readLong(),
                 requireNonNull(RequestGuard.read(reader)),
-                reader.getRemaining() > 0 && reader.readBoolean(),
+                reader.getRemaining() > 0 ? AbortScope.values()[reader.readByte()] : AbortScope.EVERY_ROLE_IF_FIRST,
                 ANY_SCHEMA_VERSION);
     }
 
     private @Nullable Status settleStatus(Workspace workspace, long timestampMicros) {
         byte[] statusKey = guard.id().getStatusKey(token);
         List<OwnedOutcome> reported = OwnedOutcome.readRow(workspace, statusKey);
-        OwnedOutcome entry = guard.settleStatus(workspace, timestampMicros, token, reported, isAbortOwned);
+        OwnedOutcome entry = guard.settleStatus(workspace, timestampMicros, token, reported, abortScope);
         if (entry == null) {
             return null;
         }

@@ -8,7 +8,7 @@ import java.util.List;
 /**
  * The role that sends a request with an ID, or a status query.
  *
- * @param targets the tables that the statement names. For a query on {@code system.transactions}, all that the role may modify.
+ * @param targets the tables that the statement names. For a transaction ID without one, all that the role may modify.
  */
 public record Requester(Owner owner, List<Resource> targets) {
     /**
@@ -44,7 +44,7 @@ public record Requester(Owner owner, List<Resource> targets) {
             return role.equals(other.role) && other.scope.stream().allMatch(this::containsResource);
         }
 
-        private boolean containsResource(Resource target) {
+        public boolean containsResource(Resource target) {
             return scope.stream().anyMatch(resource -> resource.contains(target));
         }
 

@@ -9,6 +9,7 @@ import io.rondo.cql.command.RequestId;
 import io.rondo.cql.command.StoredStatusException;
 import io.rondo.cql.driver.Driver;
 import io.rondo.cql.driver.DriverTrait;
+import io.rondo.cql.plan.RequestMode;
 import io.rondo.cql.priority.LowPriorityThread;
 import io.rondo.cql.request.Transition.Move;
 import io.rondo.cql.request.Transition.Offload;
@@ -16,6 +17,7 @@ import io.rondo.cql.schema.FormerSchemas;
 import io.rondo.cql.schema.Schema;
 import io.rondo.cql.schema.SchemaScope;
 import io.rondo.cql.write.CommandPlan;
+import io.rondo.cql.write.Identification;
 import io.rondo.cql.write.OutcomeLocator;
 import io.rondo.protocol.ring.FeatureLevel;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -91,8 +93,9 @@ final class ResendLookup {
     }
 
     private Transition startSearch(StoredValue.Snapshot<Schema> schema) {
-
-        checkPreparedColumns();
+        if (request.getRequestMode() != RequestMode.IDENTIFY) {
+            checkPreparedColumns();
+        }
         try {
             for (int index = 0; index < entries.size(); index++) {
                 PreparedStatement statement = prepared.get(index);
@@ -138,6 +141,9 @@ final class ResendLookup {
             return false;
         }
         LongSet tokens = locator.bindTokens(attempt);
+        if (request.getRequestMode() == RequestMode.IDENTIFY) {
+            return tryIdentify(commands, id, tokens, schema.value());
+        }
         OutcomeLookup.findOutcome(attempt, id, tokens, outcome -> {
             if (outcome == null) {
                 attempt.fail(createAbsenceError(id, !tokens.isEmpty()));
@@ -148,6 +154,15 @@ final class ResendLookup {
                                 : outcome.createError(id, "this attempt is invalid: " + refusal.getMessage()));
             }
         });
+        return true;
+    }
+
+    /** Returns false unless {@code tokens} cover every partition key under which an attempt may have run. */
+    private boolean tryIdentify(List<OutcomeLocator.Source> commands, RequestId id, LongSet tokens, Schema schema) {
+        if (tokens.isEmpty() || id.getMillis() <= schema.keyHistory().evictedMillis()) {
+            return false;
+        }
+        Identification.reportTransactionId(request.getAttempt(), commands, id, tokens);
         return true;
     }
 

@@ -1,46 +1,57 @@
 package io.rondo.cql.select;
 
 import static io.rondo.cql.CqlException.invalid;
+import static java.util.Objects.requireNonNull;
 
 import io.rondo.cql.CqlException;
 import io.rondo.cql.command.GuardedSubmission;
+import io.rondo.cql.command.OutcomeLookup;
+import io.rondo.cql.command.RequestGuard;
 import io.rondo.cql.command.RequestId;
 import io.rondo.cql.command.ResultCallback;
 import io.rondo.cql.command.StatusCommand;
+import io.rondo.cql.command.StatusCommand.AbortScope;
+import io.rondo.cql.command.TransactionId;
 import io.rondo.cql.plan.Execution;
 import io.rondo.cql.plan.Plan;
+import io.rondo.cql.plan.Requester;
 import io.rondo.cql.plan.Result;
 import io.rondo.cql.row.Partition;
 import io.rondo.cql.schema.Column;
+import io.rondo.cql.schema.Schema;
 import io.rondo.cql.schema.Table;
 import io.rondo.cql.syntax.DataStatement;
 import io.rondo.cql.syntax.Expression;
+import io.rondo.cql.syntax.RoleStatement.Resource;
 import io.rondo.cql.term.Bindings;
 import io.rondo.cql.term.StatementScope;
 import io.rondo.cql.term.Term;
 import io.rondo.cql.term.TermCompiler;
 import io.rondo.cql.type.ColumnSpec;
-import io.rondo.cql.type.Literals;
 import io.rondo.cql.type.NativeType;
 import io.rondo.cql.type.Values;
-import io.rondo.cql.where.TokenRange;
 import io.rondo.cql.where.WhereClause;
+import io.rondo.cql.write.FormerKeyLookup;
+import io.rondo.cql.write.OutcomeLocator;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Function;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The two queries for the status of a request: on {@code system.transactions}, and {@code transaction_status()}. */
 public final class StatusPlan implements Plan {
     private static final String FUNCTION_NAME = "transaction_status";
 
-    private record TransactionId(long token, RequestId requestId) {}
+    /** Passes on the transaction that a query names. */
+    private interface Resolver {
+        void resolveId(Execution execution, Consumer<TransactionId> continuation);
+    }
 
     private final List<ColumnSpec> variables;
     private final List<Integer> partitionKeyIndexes;
     private final List<ColumnSpec> columns;
-    private final Function<Bindings, TransactionId> binder;
+    private final Resolver resolver;
 
     /** For each result column, whether it holds the transaction ID instead of the status. */
     private final List<Boolean> idColumns;
@@ -50,12 +61,12 @@ public final class StatusPlan implements Plan {
             List<Integer> partitionKeyIndexes,
             List<ColumnSpec> columns,
             List<Boolean> idColumns,
-            Function<Bindings, TransactionId> binder) {
+            Resolver resolver) {
         this.variables = scope.getVariables();
         this.partitionKeyIndexes = partitionKeyIndexes;
         this.columns = columns;
         this.idColumns = idColumns;
-        this.binder = binder;
+        this.resolver = resolver;
     }
 
     /** Plans {@code select} if it is a status query, and otherwise returns null. */
@@ -103,26 +114,52 @@ public final class StatusPlan implements Plan {
 
     @Override
     public void execute(Execution execution) {
-        TransactionId id = binder.apply(new Bindings(execution, 0));
+        resolver.resolveId(execution, id -> submitQuery(execution, id));
+    }
+
+    private void submitQuery(Execution execution, TransactionId id) {
         ResultCallback callback = new ResultCallback(execution, CqlException::ofReadFailure, result -> {
             byte[] @Nullable [] values = new byte[columns.size()][];
             Arrays.setAll(
                     values,
                     index -> Values.ofText(
                             idColumns.get(index)
-                                    ? id.token() + ":" + id.requestId()
+                                    ? id.toString()
                                     : result.status().name()));
             return Result.Rows.ofRow(columns, values);
         });
-        GuardedSubmission.submit(
-                execution,
-                id.requestId(),
-                guard -> new StatusCommand(
+        GuardedSubmission.submit(execution, id.requestId(), guard -> createCommand(execution, id, guard), callback);
+    }
+
+    /** {@code ABORTED} must hold for any request that {@code id} can mean. Without a table, that is one of any role. */
+    private static StatusCommand createCommand(Execution execution, TransactionId id, RequestGuard guard) {
+        Requester requester = guard.requester();
+        Resource table = id.table();
+        if (requester != null && table != null) {
+            if (requester.owner().containsResource(table)) {
+                return new StatusCommand(
                         id.token(),
-                        guard,
-                        execution.getCluster().getFeatureLevel().supportsRelease07(),
-                        execution.getSchemaVersion()),
-                callback);
+                        guard.withRequester(new Requester(requester.owner(), List.of(table))),
+                        AbortScope.OWNER,
+                        execution.getSchemaVersion());
+            }
+            if (!mayHaveBeenDropped(execution.getCluster().getSchema(), table)) {
+                throw CqlException.unauthorized("Role '%s' has no MODIFY permission on <table %s.%s>"
+                        .formatted(requester.owner().role(), table.keyspace(), table.table()));
+            }
+        }
+        boolean supportsRelease08 = execution.getCluster().getFeatureLevel().supportsRelease08();
+        return new StatusCommand(
+                id.token(),
+                guard,
+                supportsRelease08 ? AbortScope.EVERY_ROLE : AbortScope.EVERY_ROLE_IF_FIRST,
+                execution.getSchemaVersion());
+    }
+
+    /** A DROP revokes the grants on its table, but the sender of a request must still get its status. */
+    private static boolean mayHaveBeenDropped(Schema schema, Resource resource) {
+        Table table = schema.findTable(requireNonNull(resource.keyspace()), requireNonNull(resource.table()));
+        return table == null || schema.history().mayBeRedefined(table);
     }
 
     private static boolean isStatusCall(DataStatement.Selector selector) {
@@ -141,14 +178,22 @@ public final class StatusPlan implements Plan {
         Term requestId = compiler.compile(call.arguments().getFirst(), "[request_id]", NativeType.UUID);
         ColumnSpec column = compiler.getLayout()
                 .describe(Objects.requireNonNullElse(selector.alias(), FUNCTION_NAME), NativeType.TEXT);
+        Table table = compiler.getLayout().table();
+        List<OutcomeLocator.Source> sources =
+                List.of(new OutcomeLocator.Source(select, table.keyspace(), scope.getMarkerCount()));
         return new StatusPlan(
-                scope,
-                where.getPartitionKeyIndexes(),
-                List.of(column),
-                List.of(false),
-                bindings -> new TransactionId(
-                        where.bindPartitions(bindings).getFirst().token(),
-                        RequestId.parse(requestId.evaluate(bindings))));
+                scope, where.getPartitionKeyIndexes(), List.of(column), List.of(false), (execution, continuation) -> {
+                    Bindings bindings = new Bindings(execution, 0);
+                    long currentToken =
+                            where.bindPartitions(bindings).getFirst().token();
+                    RequestId id = RequestId.parse(requestId.evaluate(bindings));
+                    OutcomeLookup.selectStatusToken(
+                            execution,
+                            id,
+                            FormerKeyLookup.listTokens(execution, sources, List.of(table), id, currentToken),
+                            token -> continuation.accept(
+                                    new TransactionId(token, id, new Resource(table.keyspace(), table.name()))));
+                });
     }
 
     private static Plan planTableQuery(
@@ -168,19 +213,12 @@ public final class StatusPlan implements Plan {
                 List.of(),
                 Selection.compile(compiler, select).columns(),
                 idColumns,
-                bindings -> parseTransactionId(Values.toText(Partition.getKeyValue(
-                        where.bindPartitions(bindings).getFirst().prefix(), 0, 1))));
-    }
-
-    private static TransactionId parseTransactionId(String id) {
-        String[] parts = id.strip().split(":", 2);
-        if (parts.length != 2) {
-            throw invalid("A transaction ID has the form '<token>:<request UUID>', got '%.100s'".formatted(id));
-        }
-        long token = Values.toLong(Literals.parse(NativeType.BIGINT, parts[0]));
-        if (!TokenRange.ALL.contains(token)) {
-            throw invalid("No partition has the token " + token);
-        }
-        return new TransactionId(token, RequestId.parse(Literals.parse(NativeType.UUID, parts[1])));
+                (execution, continuation) ->
+                        continuation.accept(TransactionId.parse(Values.toText(Partition.getKeyValue(
+                                where.bindPartitions(new Bindings(execution, 0))
+                                        .getFirst()
+                                        .prefix(),
+                                0,
+                                1)))));
     }
 }

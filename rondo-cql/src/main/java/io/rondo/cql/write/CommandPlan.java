@@ -23,6 +23,7 @@ import io.rondo.cql.type.ColumnSpec;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -56,7 +57,8 @@ public abstract sealed class CommandPlan implements Plan permits WritePlan, Tran
         VolatileValues volatileValues = new VolatileValues(List.of());
         BoundWrite bound = bindOrReport(execution, volatileValues);
         if (execution.getCaller().getRequestMode() == RequestMode.IDENTIFY) {
-            throw createIdentification(bound.tokens(), getSubmitter().bindRequestId(execution));
+            reportTransactionId(execution, bound.tokens());
+            return;
         }
         if (bound.tokens().length == 0) {
             execution.getCaller().checkStatusToken(bound.tokens());
@@ -67,11 +69,11 @@ public abstract sealed class CommandPlan implements Plan permits WritePlan, Tran
         byte[] context = requestId != null && returnsRows()
                 ? new ResultContext(getEncodedDefinitions(), volatileValues.getValues()).encode()
                 : null;
-        Runnable submission = () -> getSubmitter()
+        Consumer<long[]> submission = tokens -> getSubmitter()
                 .submit(
                         execution,
                         requestId,
-                        bound.tokens(),
+                        tokens,
                         context == null ? bound.program() : bound.program().withResultContext(context),
                         !volatileValues.getValues().isEmpty(),
                         result -> Arrays.equals(result.context(), context)
@@ -84,14 +86,21 @@ public abstract sealed class CommandPlan implements Plan permits WritePlan, Tran
                         requestId, execution.getCluster().getSchema().keyHistory())) {
             FormerKeyLookup.submitIfAbsent(execution, getSource(), requestId, bound.tokens(), submission);
         } else {
-            submission.run();
+            submission.accept(bound.tokens());
         }
     }
 
-    /** An error, because drivers decode the rows of a prepared statement by its own columns. The plug-ins match this text. */
-    private static CqlException createIdentification(long[] tokens, @Nullable RequestId requestId) {
-        return CqlException.configuration(
-                "Transaction ID: " + (requestId == null || tokens.length == 0 ? "none" : tokens[0] + ":" + requestId));
+    private void reportTransactionId(Execution execution, long[] tokens) {
+        RequestId id = getSubmitter().bindRequestId(execution);
+        if (id == null || tokens.length == 0) {
+            throw Identification.createEmptyAnswer();
+        }
+        List<OutcomeLocator.Source> sources = getSource().statements();
+        Identification.reportTransactionId(
+                execution,
+                sources,
+                id,
+                FormerKeyLookup.listTokens(execution, sources, getSource().tables(), id, tokens[0]));
     }
 
     /** Answers {@code execution} with the result in {@code outcome} if that belongs to the request of this plan, and otherwise returns false. */

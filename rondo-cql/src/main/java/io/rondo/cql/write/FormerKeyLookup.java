@@ -6,11 +6,17 @@ import io.rondo.cql.command.RequestId;
 import io.rondo.cql.plan.Execution;
 import io.rondo.cql.schema.KeyHistory;
 import io.rondo.cql.schema.Schema;
+import io.rondo.cql.schema.Table;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
 
-/** Lets a write run only if it has no outcome in the tokens that it had under the former partition keys of its tables. */
-final class FormerKeyLookup {
+/** Finds the outcome of a request in the tokens that it had under the former partition keys of its tables. */
+public final class FormerKeyLookup {
     private FormerKeyLookup() {}
 
     /** Whether an attempt with {@code id} may have run under a former key. An ID is accepted up to its retention in the future. */
@@ -18,33 +24,49 @@ final class FormerKeyLookup {
         return id.getMillis() <= Math.max(history.changeMillis() + RequestId.RETENTION_MILLIS, history.evictedMillis());
     }
 
+    /** {@code currentToken}, followed by the other tokens that the first partition of {@code sources} may have had for {@code id}. */
+    public static LongSet listTokens(
+            Execution execution,
+            List<OutcomeLocator.Source> sources,
+            Collection<Table> tables,
+            RequestId id,
+            long currentToken) {
+        LongSet tokens = LongLinkedOpenHashSet.of(currentToken);
+        Schema schema = execution.getCluster().getSchema();
+        if (id.getMillis() <= schema.keyHistory().evictedMillis()
+                && tables.stream().anyMatch(schema.history()::mayBeRedefined)) {
+            throw CqlException.invalid("Request ID " + id
+                    + " is older than the recorded partition keys of its tables, so its outcome is unknown");
+        }
+        if (isNeeded(id, schema.keyHistory()) && tables.stream().anyMatch(schema.keyHistory()::hasOtherKey)) {
+            tokens.addAll(new OutcomeLocator(sources, schema).bindTokens(execution));
+        }
+        return tokens;
+    }
+
     /**
-     * Runs {@code submission}, or refuses the request. The handler of a refusal then looks for its stored result.
+     * Passes the tokens of the command to {@code submission}, or refuses the request. The handler of a refusal then looks for its stored result.
+     * The command has the former tokens too, because a client may hold a transaction ID with one of them.
      *
      * @param currentTokens those in which {@code submission} finds an outcome by itself
      */
     static void submitIfAbsent(
-            Execution execution, PlanSource source, RequestId id, long[] currentTokens, Runnable submission) {
-        Schema schema = execution.getCluster().getSchema();
-        if (id.getMillis() <= schema.keyHistory().evictedMillis()
-                && source.tables().stream().anyMatch(schema.history()::mayBeRedefined)) {
-            throw CqlException.invalid("Request ID " + id
-                    + " is older than the recorded partition keys of its tables, so its outcome is unknown");
-        }
-        if (source.tables().stream().noneMatch(schema.keyHistory()::hasOtherKey)) {
-            submission.run();
+            Execution execution, PlanSource source, RequestId id, long[] currentTokens, Consumer<long[]> submission) {
+        LongSet formerTokens = listTokens(execution, source.statements(), source.tables(), id, currentTokens[0]);
+        formerTokens.removeAll(LongArrayList.wrap(currentTokens));
+        if (formerTokens.isEmpty()) {
+            submission.accept(currentTokens);
             return;
         }
-        LongSet formerTokens = new OutcomeLocator(source.statements(), schema).bindTokens(execution);
-        formerTokens.removeAll(LongArrayList.wrap(currentTokens));
         OutcomeLookup.findOutcome(execution, id, formerTokens, outcome -> {
             if (outcome != null) {
                 throw outcome.createError(id, "a table of that attempt had another partition key");
             }
-            if (!formerTokens.isEmpty() && id.mayBeDeleted(execution.getClock())) {
+            if (id.mayBeDeleted(execution.getClock())) {
                 throw id.createRetentionError();
             }
-            submission.run();
+            submission.accept(LongStream.concat(LongStream.of(currentTokens), formerTokens.longStream())
+                    .toArray());
         });
     }
 }

@@ -11,6 +11,7 @@ import com.datastax.oss.protocol.internal.response.Result;
 import com.datastax.oss.protocol.internal.response.result.Rows;
 import io.rondo.cql.request.RequestFrame;
 import io.rondo.cql.type.Values;
+import io.rondo.protocol.ring.FeatureLevel;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -25,6 +26,9 @@ class AutomaticRequestIdTest extends LoginTestBase {
     private static final int AUTOMATIC = 1;
     private static final int IDENTIFY = 2;
     private static final String CREDIT = "UPDATE ks.wallets %s SET coins += 1 WHERE k = 1";
+    private static final String BATCH =
+            "BEGIN BATCH INSERT INTO ks.t (k, v) VALUES (7, 'gift'); " + CREDIT.formatted("") + "; APPLY BATCH";
+    private static final String CHANGE_OF_KEY = "DROP TABLE ks.t; CREATE TABLE ks.t (k bigint PRIMARY KEY, v text)";
     private static final String READ_ONLY_TRANSACTION =
             "BEGIN TRANSACTION SELECT * FROM ks.wallets WHERE k = 1; COMMIT TRANSACTION";
 
@@ -55,7 +59,7 @@ class AutomaticRequestIdTest extends LoginTestBase {
         runTwice(credit);
 
         assertThat(readCoins()).isEqualTo(1);
-        assertThat(fetchTransactionId(credit)).endsWith(":" + clauseId);
+        assertThat(fetchTransactionId(credit)).endsWith(":" + clauseId + ":ks.wallets");
         assertError(
                 sendQuery(
                         admin,
@@ -110,7 +114,9 @@ class AutomaticRequestIdTest extends LoginTestBase {
         assertThat(List.of(
                         fetchTransactionId("INSERT INTO ks.events (k, c) VALUES (uuid(), now())"),
                         fetchTransactionId("INSERT INTO ks.events (k, c) VALUES (now(), now())")))
-                .containsExactly("-5102914050699269651:" + automaticId, "7489510760388596665:" + automaticId);
+                .containsExactly(
+                        "-5102914050699269651:" + automaticId + ":ks.events",
+                        "7489510760388596665:" + automaticId + ":ks.events");
     }
 
     @Test
@@ -135,11 +141,81 @@ class AutomaticRequestIdTest extends LoginTestBase {
         assertThat(readCoins()).isZero();
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "ALTER TABLE ks.t DROP v",
+                "DROP TABLE ks.t",
+                "DROP TABLE ks.t; CREATE TABLE ks.t (k bigint PRIMARY KEY, v text)",
+                "DROP TABLE ks.t; CREATE TABLE ks.t (k int, v text, PRIMARY KEY ((k, v)))",
+                "DROP TABLE ks.t; CREATE TABLE ks.t (other text PRIMARY KEY)"
+            })
+    void statusDoesNotDependOnTheCurrentSchema(String changes) throws IOException {
+        runTwice(BATCH);
+
+        runStatements(changes);
+
+        assertThat(readStatus(BATCH)).isEqualTo("APPLIED");
+        automaticId = Uuids.timeBased();
+        assertThat(readStatus(BATCH)).isEqualTo("ABORTED");
+        assertThat(sendQuery(admin, BATCH, AUTOMATIC)).isInstanceOf(Error.class);
+        assertThat(readCoins()).isEqualTo(1);
+    }
+
+    @Test
+    void transactionIdHoldsForACopyThatRunsUnderAnotherPartitionKey() throws IOException {
+        String transactionId = fetchTransactionId(BATCH);
+        runStatements(CHANGE_OF_KEY);
+
+        runTwice(BATCH);
+
+        assertThat(readStatusById(transactionId)).isEqualTo("APPLIED");
+        assertThat(readCoins()).isEqualTo(1);
+    }
+
+    @Test
+    void statusOfAPartitionIncludesItsFormerToken() throws IOException {
+        runTwice(BATCH);
+
+        runStatements(CHANGE_OF_KEY);
+
+        assertThat(readText("SELECT transaction_status(" + automaticId + ") FROM ks.t WHERE k = 7"))
+                .isEqualTo("APPLIED");
+    }
+
+    @Test
+    void transactionIdNamesNoTableDuringAnUpgrade() throws IOException {
+        cluster.featureLevel = FeatureLevel.PREVIOUS;
+
+        assertThat(fetchTransactionId(BATCH)).endsWith(":" + automaticId);
+    }
+
+    @Test
+    void resendGetsItsResultAfterAnOperandIsDropped() throws IOException {
+        runStatements("ALTER TABLE ks.wallets ADD bonus int; UPDATE ks.wallets SET bonus = 5 WHERE k = 1");
+        String credit = "UPDATE ks.wallets SET coins = coins + bonus WHERE k = 1";
+        runTwice(credit);
+
+        runStatement(admin, "ALTER TABLE ks.wallets DROP bonus");
+
+        runTwice(credit);
+        assertThat(readStatus(credit)).isEqualTo("APPLIED");
+        automaticId = Uuids.timeBased();
+        assertError(sendQuery(admin, credit, AUTOMATIC), ErrorCode.SYNTAX_ERROR, "bonus");
+        assertThat(readCoins()).isEqualTo(5);
+    }
+
     @Test
     void unknownModeIsRefused() throws IOException {
         assertError(sendQuery(admin, CREDIT.formatted(""), 200), ErrorCode.INVALID, "'request-mode' must be one byte");
 
         assertThat(readCoins()).isZero();
+    }
+
+    private void runStatements(String statements) throws IOException {
+        for (String statement : statements.split(";", -1)) {
+            runStatement(admin, statement);
+        }
     }
 
     private void runTwice(String statement) throws IOException {
@@ -155,7 +231,14 @@ class AutomaticRequestIdTest extends LoginTestBase {
     }
 
     private String readStatus(String statement) throws IOException {
-        String query = "SELECT status FROM system.transactions WHERE id = '" + fetchTransactionId(statement) + "'";
+        return readStatusById(fetchTransactionId(statement));
+    }
+
+    private String readStatusById(String transactionId) throws IOException {
+        return readText("SELECT status FROM system.transactions WHERE id = '" + transactionId + "'");
+    }
+
+    private String readText(String query) throws IOException {
         return UTF_8.decode(readColumn(query).getFirst()).toString();
     }
 

@@ -10,7 +10,6 @@ import com.datastax.oss.protocol.internal.response.result.Rows;
 import io.rondo.cql.Murmur3Partitioner;
 import io.rondo.cql.type.Values;
 import io.rondo.protocol.ring.FeatureLevel;
-import io.rondo.testing.KnownBug;
 import java.io.IOException;
 import java.util.List;
 import java.util.UUID;
@@ -24,6 +23,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 @ValueSource(ints = {1, 7})
 class RequestOwnerTest extends LoginTestBase {
     private static final String STATUS_BY_ID = "SELECT status FROM system.transactions WHERE id = '%d:%s'";
+    private static final String STATUS_BY_ID_OF_T = "SELECT status FROM system.transactions WHERE id = '%d:%s:ks.t'";
+    private static final String STATUS_BY_ID_OF_WALLETS =
+            "SELECT status FROM system.transactions WHERE id = '%d:%s:ks.wallets'";
     private static final String STATUS_OF_T = "SELECT transaction_status(%2$s) FROM ks.t WHERE k = 1";
     private static final String STATUS_OF_WALLETS = "SELECT transaction_status(%2$s) FROM ks.wallets WHERE k = 1";
 
@@ -48,7 +50,7 @@ class RequestOwnerTest extends LoginTestBase {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {STATUS_BY_ID, STATUS_OF_T, STATUS_OF_WALLETS})
+    @ValueSource(strings = {STATUS_BY_ID, STATUS_BY_ID_OF_WALLETS, STATUS_OF_T, STATUS_OF_WALLETS})
     void roleThatMayModifyATableOfTheRequestAbortsItForEveryRole(String query) throws IOException {
         runStatement(admin, "GRANT MODIFY ON ks.wallets TO guest");
         assertThat(readStatus(guest, query)).isEqualTo("ABORTED");
@@ -64,7 +66,7 @@ class RequestOwnerTest extends LoginTestBase {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {STATUS_BY_ID, STATUS_OF_T})
+    @ValueSource(strings = {STATUS_BY_ID_OF_T, STATUS_OF_T})
     void roleCannotAbortARequestOnTablesThatItMayNotModify(String query) throws IOException {
         assertThat(readStatus(guest, query)).isEqualTo("ABORTED");
 
@@ -83,12 +85,51 @@ class RequestOwnerTest extends LoginTestBase {
 
         shop.query(credit);
 
-        KnownBug.expectFailure("K14", () -> assertThat(readCoins()).isZero());
+        assertThat(readCoins()).isZero();
+        assertThat(readStatus(shop, STATUS_BY_ID_OF_WALLETS)).isEqualTo("ABORTED");
+    }
+
+    @Test
+    void idWithoutATableWidensAnEarlierAbort() throws IOException {
+        assertThat(readStatus(guest, STATUS_OF_T)).isEqualTo("ABORTED");
+
+        assertThat(readStatus(guest, STATUS_BY_ID)).isEqualTo("ABORTED");
+
+        assertError(shop.query(credit), ErrorCode.INVALID, "ABORTED");
+        assertThat(readStatus(guest, STATUS_BY_ID)).isEqualTo("ABORTED");
+    }
+
+    @Test
+    void earlierAbortDoesNotAnswerForTheRequestOfAnotherRole() throws IOException {
+        assertThat(readStatus(guest, STATUS_OF_T)).isEqualTo("ABORTED");
+
+        runStatement(shop, credit);
+
+        assertError(queryStatus(guest, STATUS_BY_ID), ErrorCode.INVALID, "used by another role");
+    }
+
+    @Test
+    void idWithATableNeedsThePermissionToModifyIt() throws IOException {
+        assertError(queryStatus(guest, STATUS_BY_ID_OF_WALLETS), ErrorCode.UNAUTHORIZED, "<table ks.wallets>");
+
+        runStatement(shop, credit);
+
+        assertThat(readStatus(shop, STATUS_BY_ID_OF_WALLETS)).isEqualTo("APPLIED");
+    }
+
+    @Test
+    void statusOutlivesTheTableOfItsId() throws IOException {
+        runStatement(admin, "GRANT MODIFY ON ks.t TO shop");
+        runStatement(shop, credit);
+
+        runStatement(admin, "DROP TABLE ks.wallets");
+
+        assertThat(readStatus(shop, STATUS_BY_ID_OF_WALLETS)).isEqualTo("APPLIED");
     }
 
     @Test
     void queryAfterANewGrantAlsoAbortsTheRequestsOnThatTable() throws IOException {
-        assertThat(readStatus(guest, STATUS_BY_ID)).isEqualTo("ABORTED");
+        assertThat(readStatus(guest, STATUS_BY_ID_OF_T)).isEqualTo("ABORTED");
         runStatement(admin, "GRANT MODIFY ON ks.wallets TO guest");
 
         assertThat(readStatus(guest, STATUS_OF_WALLETS)).isEqualTo("ABORTED");
@@ -134,7 +175,7 @@ class RequestOwnerTest extends LoginTestBase {
 
     @Test
     void abortAppliesToTheReadOnlyTransactionOfItsOwner() throws IOException {
-        assertThat(readStatus(guest, STATUS_BY_ID)).isEqualTo("ABORTED");
+        assertThat(readStatus(guest, STATUS_BY_ID_OF_T)).isEqualTo("ABORTED");
 
         Message response =
                 guest.query("BEGIN TRANSACTION SELECT * FROM ks.wallets WHERE k = 1; COMMIT TRANSACTION", id);
@@ -153,8 +194,8 @@ class RequestOwnerTest extends LoginTestBase {
 
     @Test
     void abortFromBeforeTheUpgradeAppliesToEveryRole() throws IOException {
-        cluster.featureLevel = FeatureLevel.LEGACY;
-        assertThat(readStatus(guest, STATUS_OF_T)).isEqualTo("ABORTED");
+        cluster.featureLevel = FeatureLevel.PREVIOUS;
+        assertThat(readStatus(guest, STATUS_BY_ID)).isEqualTo("ABORTED");
         cluster.featureLevel = FeatureLevel.LATEST;
 
         assertError(shop.query(credit), ErrorCode.INVALID, "ABORTED");
