@@ -12,6 +12,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -246,7 +247,46 @@ func TestDefiniteErrorsAndOtherStatementsAreLeftToTheDriver(t *testing.T) {
 	for _, statement := range []string{"SELECT * FROM wallets", "/* UPDATE */ DROP TABLE IF EXISTS absent"} {
 		f.assertErrorCode(f.session.Query(statement+" -- fault:late:go").Exec(), gocql.ErrCodeWriteTimeout)
 	}
+	f.assertEqual(f.session.Query(credit).Exec().Error(), "gocql: expected 1 values send got 0")
 	f.assertEqual(reflect.TypeOf(f.session.Query(credit, 1.5).Exec()), reflect.TypeOf(gocql.MarshalError("")))
+}
+
+func TestErrNotFoundIsReturnedOnlyIfNothingHasChanged(t *testing.T) {
+	f := createFixture(t)
+	var coins int
+	f.assertEqual(f.session.Query("DELETE FROM wallets WHERE player = 'absent' RETURNING coins").Scan(&coins), gocql.ErrNotFound)
+
+	err := f.session.Query(credit, f.createWallet("", 0)).Scan(&coins)
+	f.assertUnknownOutcome(err, rondo.Applied)
+	f.assertEqual(errors.Is(err, gocql.ErrNotFound), true)
+}
+
+func TestBatchHasARoutingKeyForTheTokenAwarePolicy(t *testing.T) {
+	f := createFixture(t)
+	cluster := gocql.NewCluster(strings.Split(os.Getenv("RONDO_HOSTS"), ",")...)
+	cluster.Keyspace, cluster.ProtoVersion, cluster.Timeout, cluster.ConnectTimeout = "go_test", 4, time.Minute, time.Minute
+	cluster.PoolConfig.HostSelectionPolicy = gocql.TokenAwareHostPolicy(gocql.RoundRobinHostPolicy())
+	session, err := rondo.CreateSession(cluster)
+	f.assertNoError(err)
+	defer session.Close()
+	var encodingCount atomic.Int32
+	batch := session.NewBatch(gocql.LoggedBatch)
+	batch.Query(credit, countingValue{f.createWallet("", 0), &encodingCount})
+
+	f.assertNoError(session.ExecuteBatch(batch))
+
+	// The value is encoded for the routing key and for the frame.
+	f.assertEqual(encodingCount.Load(), int32(2))
+}
+
+type countingValue struct {
+	text          string
+	encodingCount *atomic.Int32
+}
+
+func (value countingValue) MarshalCQL(gocql.TypeInfo) ([]byte, error) {
+	value.encodingCount.Add(1)
+	return []byte(value.text), nil
 }
 
 func TestNoMethodReturnsAQueryWithoutThePlugin(t *testing.T) {

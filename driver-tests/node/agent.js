@@ -3,6 +3,7 @@ import { readFileSync } from 'node:fs';
 import { createInterface } from 'node:readline';
 import cassandra from 'cassandra-driver';
 import { enableExactlyOnce } from 'rondo-plugin';
+import { runOutcomeCommand } from './outcome-commands.js';
 
 const { Client, mapping, policies, types } = cassandra;
 const ERROR_NAMES = {
@@ -13,6 +14,7 @@ const ERROR_NAMES = {
 const [host, port, optionList, statementsFile] = process.argv.slice(2);
 const lines = readFileSync(statementsFile, 'utf8').trim().split('\n');
 const texts = Object.fromEntries(lines.map((line) => line.match(/(\S+) (.*)/).slice(1)));
+const hasOutcomes = optionList.includes('outcomes');
 const client = createClient(optionList.split(','));
 const flags = new mapping.Mapper(client).forModel('flags');
 
@@ -33,7 +35,7 @@ function createClient(options) {
     policies: selectedPolicies,
     protocolOptions: { port: Number(port), maxVersion: 4 },
   });
-  return options.includes('plugin') ? enableExactlyOnce(created) : created;
+  return options.includes('plugin') ? enableExactlyOnce(created, hasOutcomes ? { resendTimeout: 300 } : {}) : created;
 }
 
 function executeStatement(kind, isIdempotent, key, value) {
@@ -47,14 +49,20 @@ function executeStatement(kind, isIdempotent, key, value) {
   return client.execute(texts[kind], kind === 'release' || kind === 'read' ? [key] : [value, key], options);
 }
 
-async function executeLine(line) {
-  const [tag, kind, ...numbers] = line.split(' ');
+async function runStatements([kind, ...numbers]) {
   const [isIdempotent, firstKey, value, count] = numbers.map(Number);
+  let result;
+  for (let key = firstKey; key < firstKey + count; key++) {
+    result = await executeStatement(kind, isIdempotent === 1, key, value);
+  }
+  return result.wasApplied() ? 'ok' : 'not-applied';
+}
+
+async function executeLine(line) {
+  const [tag, ...fields] = line.split(' ');
   let outcome;
   try {
-    for (let key = firstKey; key < firstKey + count; key++) {
-      outcome = (await executeStatement(kind, isIdempotent === 1, key, value)).wasApplied() ? 'ok' : 'not-applied';
-    }
+    outcome = await (hasOutcomes ? runOutcomeCommand(client, fields) : runStatements(fields));
   } catch (error) {
     outcome = ERROR_NAMES[error.code] ?? error.name;
   }

@@ -2,24 +2,33 @@
 
 import os
 import pickle
+import threading
 import time
 import unittest
 import uuid
 from concurrent.futures import ThreadPoolExecutor
+from typing import Any
 from unittest.mock import patch
 
 from cassandra import InvalidRequest, WriteTimeout
 from cassandra.cluster import Cluster, NoHostAvailable, Session
 from cassandra.concurrent import execute_concurrent_with_args
+from cassandra.connection import Connection
 from cassandra.cqlengine import columns, connection, management
 from cassandra.cqlengine.models import Model
 from cassandra.cqlengine.query import BatchQuery, LWTException
+from cassandra.policies import RetryPolicy
 from cassandra.query import BatchStatement, SimpleStatement, dict_factory
 
 from rondo_plugin import TransactionStatus, UnknownOutcomeError, enable_exactly_once, get_status
 
 KEYSPACE = "python_plugin"
 CREDIT = "UPDATE wallets SET coins = coins + 1 WHERE player = %s"
+
+
+class SingleRetryPolicy(RetryPolicy):
+    def on_request_error(self, query: Any, consistency: Any, error: Any, retry_num: int) -> tuple[int, None]:
+        return (self.RETHROW if retry_num else self.RETRY_NEXT_HOST), None
 
 
 class PluginTestCase(unittest.TestCase):
@@ -58,7 +67,9 @@ class SessionTest(PluginTestCase):
     def read_coins(self, player: str) -> int:
         return int(self.direct.execute("SELECT coins FROM wallets WHERE player = %s", [player]).one().coins)
 
-    def catch_unknown_outcome(self, session: Session, query: str, *values: object) -> UnknownOutcomeError:
+    def catch_unknown_outcome(
+        self, session: Session, query: str | SimpleStatement, *values: object
+    ) -> UnknownOutcomeError:
         with self.assertRaises(UnknownOutcomeError) as caught:
             session.execute(query, values)
         return caught.exception
@@ -152,6 +163,26 @@ class SessionTest(PluginTestCase):
 
     def test_refusal_of_the_drivers_own_resend_is_an_unknown_outcome(self) -> None:
         error = self.catch_unknown_outcome(self.session_without_resends, CREDIT, self.create_wallet("closed"))
+        self.assertEqual(error.get_status(), TransactionStatus.APPLIED)
+
+    def test_refusal_that_overtakes_the_sending_thread_is_an_unknown_outcome(self) -> None:
+        """The driver records a copy only after it has sent it."""
+        has_returned, send_message = threading.Event(), Connection.send_msg
+
+        def send_and_wait(connection: Connection, message: Any, *arguments: Any, **options: Any) -> int:
+            byte_count: int = send_message(connection, message, *arguments, **options)
+            is_retry = threading.current_thread().name.startswith("ThreadPoolExecutor")
+            if is_retry and (message.custom_payload or {}).get("request-mode") == b"\x01":
+                has_returned.wait(60)
+            return byte_count
+
+        session = enable_exactly_once(self.open_session(), resend_timeout=0)
+        credit = SimpleStatement(CREDIT, retry_policy=SingleRetryPolicy())
+        with patch.object(Connection, "send_msg", send_and_wait):
+            try:
+                error = self.catch_unknown_outcome(session, credit, self.create_wallet("closed"))
+            finally:
+                has_returned.set()
         self.assertEqual(error.get_status(), TransactionStatus.APPLIED)
 
     def test_definite_errors_are_those_of_the_driver(self) -> None:

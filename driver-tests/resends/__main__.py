@@ -13,10 +13,11 @@ from resends.context import HOUR_MICROS, Context
 from resends.database import Database
 from resends.faults import run_faults, run_stalls
 from resends.outages import run_outages
+from resends.outcomes import run_outcomes
 from resends.patterns import run_patterns, run_timestamps
 
 _OVERWRITER_SKEWS_MICROS = {"other": 0, "slow": -HOUR_MICROS, "fast": HOUR_MICROS, "120 ms slow": -120_000}
-_SHORT_SELECTION = r"(faults \w+(:spec)?|patterns \w+)$"
+_SHORT_SELECTION = r"(faults \w+(:spec)?|patterns \w+|outcomes .*)$"
 
 
 @dataclass(frozen=True)
@@ -33,7 +34,9 @@ def list_suites(*, has_plugin: bool) -> list[Suite]:
     fault_agents += [f"{driver}:spec" for driver in DRIVERS]
     fault_agents += ["gocql:spec,version", "gocql:spec,addresses", "gocql:stockretry"]
     fault_agents += ["java:spec,unknown", "node:spec,unknown"]
+    outcome_agents = [f"{driver}:outcomes{options}" for options in ("", ",spec") for driver in DRIVERS]
     return [
+        Suite("outcomes", run_outcomes, outcome_agents if has_plugin else [], concurrency=8),
         Suite("faults", run_faults, fault_agents, concurrency=6),
         Suite("stalls", run_stalls, [*(f"{driver}:quickspec" for driver in DRIVERS), "gocql:quickspec,addresses"]),
         Suite("patterns", run_patterns, [*DRIVERS, "java:noretry", "python:noretry", "node:noretry"]),

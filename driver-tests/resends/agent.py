@@ -5,6 +5,7 @@ An agent takes the arguments HOST PORT OPTIONS STATEMENTS_FILE. It runs its inpu
 OPTIONS is a comma-separated list:
 
 - `plugin`: use the exactly-once plug-in.
+- `outcomes`: run the input lines of outcomes.py instead.
 - `spec`, `quickspec`: speculative execution after 200 ms or 10 ms.
 - `noretry`: a retry policy that never retries.
 - `stockretry`: gocql's SimpleRetryPolicy.
@@ -22,7 +23,7 @@ import re
 import struct
 import sys
 from collections import Counter, defaultdict
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import asynccontextmanager
 from pathlib import Path
 
@@ -61,10 +62,13 @@ class AgentProcess:
 
     async def execute_statement(self, kind: str, key: int, value: int, *, is_idempotent: bool, count: int = 1) -> str:
         """Return `ok`, `not-applied`, or the name of the error."""
+        return await self.execute_line(f"{kind} {int(is_idempotent)} {key} {value} {count}")
+
+    async def execute_line(self, line: str) -> str:
         assert self.process.stdin
         tag = str(next(self._tags))
         outcome = self.outcomes[tag] = asyncio.Future[str]()
-        self.process.stdin.write(f"{tag} {kind} {int(is_idempotent)} {key} {value} {count}\n".encode())
+        self.process.stdin.write(f"{tag} {line}\n".encode())
         return await asyncio.wait_for(outcome, 120)
 
 
@@ -114,14 +118,17 @@ class Agent:
     async def write_row(self, kind: str, key: int, value: int = 1, *, is_idempotent: bool = True) -> str:
         return await self.process.execute_statement(kind, key, value, is_idempotent=is_idempotent)
 
-    async def warm_up_connections(self) -> None:
-        """Wait until the driver has a control connection and one to each node, then use them."""
+    async def wait_for_connections(self, send_request: Callable[[], Awaitable[str]]) -> None:
+        """Wait until the driver has a control connection and one to each node. Some connect only for a request."""
         for _ in range(40):
             hosts = [connection.host for connection in self.proxy.connections if not connection.client.is_closing()]
             if set(hosts) == set(HOSTS) and len(hosts) > len(HOSTS):
                 break
-            await self.write_row("plain", allocate_key())
+            await send_request()
             await asyncio.sleep(0.1)
+
+    async def warm_up_connections(self) -> None:
+        await self.wait_for_connections(lambda: self.write_row("plain", allocate_key()))
         for kind in ["plain", "cas", "counter", "batch", *(["map"] if self.driver == "gocql" else [])]:
             for _ in range(6):
                 await self.write_row(kind, allocate_key(), is_idempotent=False)
@@ -149,7 +156,8 @@ async def start_agent(
     try:
         await agent.proxy.start_listeners()
         async with start_process(agent.driver, agent.proxy.port, options) as agent.process:
-            await agent.warm_up_connections()
+            if "outcomes" not in agent.options:
+                await agent.warm_up_connections()
             yield agent
     finally:
         agent.proxy.close_sockets()

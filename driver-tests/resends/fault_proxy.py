@@ -23,7 +23,6 @@ from resends import frames
 from resends.proxy import Connection, Proxy
 
 _FAULT = re.compile(rb"fault:(\w+):")
-_MODE_IDENTIFY = b"\x02"
 _HOUR_TICKS = 3600 * 10_000_000
 
 _seen_requests: set[object] = set()
@@ -32,7 +31,7 @@ _seen_requests: set[object] = set()
 async def inject_fault(connection: Connection, request: frames.Request) -> None:
     match = _FAULT.search(request.frame + request.text.encode())
     fault = match[1].decode() if match else ""
-    is_identification = request.payload.get(b"request-mode") == _MODE_IDENTIFY
+    is_identification = request.payload.get(b"request-mode") == frames.MODE_IDENTIFY
     identity = (request.payload.get(b"request-id") or (request.text, *request.values), is_identification)
     is_first = identity not in _seen_requests
 
@@ -42,7 +41,7 @@ async def inject_fault(connection: Connection, request: frames.Request) -> None:
     elif is_identification or not fault or (fault == "late" and not is_first) or b"trace" in request.payload:
         await connection.forward_request(request)
     elif fault in ("refused", "payload") or (fault == "closed" and not is_first):
-        connection.send_response(frames.create_overloaded(request))
+        connection.send_response(frames.create_refusal(request))
     else:
         if fault != "lost" and frames.is_unprepared(response := await connection.call_node(request.frame)):
             connection.send_response(response)

@@ -6,9 +6,14 @@ import struct
 from dataclasses import dataclass
 
 HEADER_LENGTH = 9
+MODE_AUTOMATIC = b"\x01"
+MODE_IDENTIFY = b"\x02"
 _CUSTOM_PAYLOAD_FLAG = 0x04
 _VALUES_FLAG = 0x01
 _TIMESTAMP_FLAG = 0x20
+_GLOBAL_TABLE_FLAG = 0x01
+_ROWS_KIND = 2
+_UNKNOWN_TYPE = 0x7777
 _QUORUM = 4
 _UNPREPARED = 0x2500
 
@@ -21,6 +26,16 @@ class Opcode(enum.IntEnum):
     PREPARE = 9
     EXECUTE = 10
     BATCH = 13
+
+
+class ErrorCode(enum.IntEnum):
+    """The errors that refuse a request."""
+
+    SERVER_ERROR = 0x0000
+    UNAVAILABLE = 0x1000
+    OVERLOADED = 0x1001
+    UNAUTHORIZED = 0x2100
+    INVALID = 0x2200
 
 
 @dataclass
@@ -113,16 +128,23 @@ def is_unprepared(response: bytes) -> bool:
     return get_opcode(response) == Opcode.ERROR and BodyReader(response).read_integer(4) == _UNPREPARED
 
 
-def create_unprepared(request: Request) -> bytes:
-    return _create_error(request, _UNPREPARED, _encode_string(request.prepared_id))
+def create_unprepared(request: Request, prepared_id: bytes = b"") -> bytes:
+    return _create_error(request, _UNPREPARED, _encode_string(prepared_id or request.prepared_id))
 
 
 def create_write_timeout(request: Request) -> bytes:
     return _create_error(request, 0x1100, struct.pack(">Hii", _QUORUM, 0, 2) + _encode_string(b"CAS"))
 
 
-def create_overloaded(request: Request) -> bytes:
-    return _create_error(request, 0x1001, b"")
+def create_refusal(request: Request, code: ErrorCode = ErrorCode.OVERLOADED) -> bytes:
+    return _create_error(request, code, struct.pack(">Hii", _QUORUM, 2, 1) if code == ErrorCode.UNAVAILABLE else b"")
+
+
+def corrupt_result(response: bytes) -> bytes:
+    """Return a RESULT with one row, whose column has a type that no driver knows."""
+    names = b"".join(map(_encode_string, (b"keyspace", b"table", b"column")))
+    metadata = struct.pack(">ii", _GLOBAL_TABLE_FLAG, 1) + names + struct.pack(">H", _UNKNOWN_TYPE)
+    return _replace_body(response, struct.pack(">i", _ROWS_KIND) + metadata + struct.pack(">iiq", 1, 8, 0))
 
 
 def _create_error(request: Request, code: int, details: bytes) -> bytes:

@@ -3,9 +3,7 @@ package rondo
 import (
 	"context"
 	"errors"
-	"io"
 	"math/rand"
-	"net"
 	"strings"
 	"time"
 
@@ -24,14 +22,28 @@ const (
 	maxBackoff = time.Second
 )
 
+// attempt is what distinguishes one attempt of a write from the application's query or batch.
+type attempt struct {
+	ctx     context.Context
+	payload map[string][]byte
+	// bindings has one element for each statement, which is nil if that is sent as text.
+	bindings []bindFunc
+	// isIdentification is set if the attempt runs nothing. It must then use none of the application's variables.
+	isIdentification bool
+}
+
 // pendingWrite is one execution of a write. Its attempts run one after another, with the same request ID.
 type pendingWrite struct {
-	session   *Session
-	payload   map[string][]byte
+	session *Session
+	// request is a copy of the application's *gocql.Query or *gocql.Batch.
+	request gocql.ExecutableQuery
+	payload map[string][]byte
+	values  []*boundValues
+	send    func(attempt) error
+
 	requestID gocql.UUID
-	send      func(ctx context.Context, payload map[string][]byte) error
-	// mayHideCopies reports whether gocql may have sent copies of the first attempt whose errors it does not return.
-	mayHideCopies func() bool
+	// earlierAttemptCount is request.Attempts() at the start, which includes all earlier executions.
+	earlierAttemptCount int
 }
 
 func (write *pendingWrite) execute(ctx context.Context) (err error) {
@@ -41,8 +53,10 @@ func (write *pendingWrite) execute(ctx context.Context) (err error) {
 	if write.requestID, err = write.session.requestIDs.generateID(ctx); err != nil {
 		return err
 	}
-	err = write.sendAttempt(ctx, modeAutomatic)
-	if !isUnanswered(err) && !((isRetryable(err) || isResponse(err)) && write.mayHideCopies()) {
+	defer write.releaseVariables()
+	write.earlierAttemptCount = write.request.Attempts()
+	err = write.sendCopy(ctx, func() bool { return write.mayHideCopies(0) })
+	if err == nil || (provesNoEffect(err) && !write.mayHideCopies(1)) {
 		return err
 	}
 	deadline := time.Now().Add(write.session.ResendTimeout)
@@ -54,25 +68,59 @@ func (write *pendingWrite) execute(ctx context.Context) (err error) {
 		case <-ctx.Done():
 			err = ctx.Err()
 		case <-time.After(backoff/2 + time.Duration(rand.Int63n(int64(backoff/2)))):
-			err = write.sendAttempt(ctx, modeAutomatic)
+			err = write.sendCopy(ctx, func() bool { return true })
 		}
-	}
-	if !isRetryable(err) && !isResponse(err) && !errors.Is(err, gocql.ErrSessionClosed) {
-		// A result has arrived, and err is nil or the error of its scan.
-		return err
 	}
 	return write.createFinalError(ctx, err)
 }
 
-func (write *pendingWrite) sendAttempt(ctx context.Context, mode byte) error {
-	payload := map[string][]byte{requestIDKey: write.requestID[:], modeKey: {mode}}
+// mayHideCopies reports whether gocql may have sent copies that can apply, other than the last reportedCount that have ended.
+func (write *pendingWrite) mayHideCopies(reportedCount int) bool {
+	speculation := *locateField[gocql.SpeculativeExecutionPolicy](write.request, "spec")
+	return (write.request.IsIdempotent() && speculation.Attempts() > 0) ||
+		(!retriesOnlyRefusals(*locateField[gocql.RetryPolicy](write.request, "rt")) &&
+			write.request.Attempts() > write.earlierAttemptCount+reportedCount)
+}
+
+func (write *pendingWrite) sendCopy(ctx context.Context, mayHaveRun func() bool) error {
+	return write.sendAttempt(ctx, modeAutomatic, func(values *boundValues) bindFunc {
+		return func(info *gocql.QueryInfo) ([]any, error) { return values.bindCopy(info, mayHaveRun) }
+	})
+}
+
+func (write *pendingWrite) sendAttempt(ctx context.Context, mode byte, createBinding func(*boundValues) bindFunc) error {
+	payload := make(map[string][]byte, len(write.payload)+2)
 	for key, value := range write.payload {
 		payload[key] = value
 	}
-	return write.send(ctx, payload)
+	// Later attempts can outlive the application's map.
+	if mode == modeAutomatic {
+		write.payload = payload
+	}
+	payload[requestIDKey], payload[modeKey] = write.requestID[:], []byte{mode}
+	bindings := make([]bindFunc, len(write.values))
+	for index, values := range write.values {
+		if values != nil {
+			bindings[index] = createBinding(values)
+		}
+	}
+	return write.send(attempt{withRetryCounter(ctx), payload, bindings, mode == modeIdentify})
 }
 
+func (write *pendingWrite) releaseVariables() {
+	for _, values := range write.values {
+		if values != nil {
+			values.releaseSource()
+		}
+	}
+}
+
+// createFinalError returns lastErr only if a node has proved that the write was not applied, or if nothing was sent.
 func (write *pendingWrite) createFinalError(ctx context.Context, lastErr error) error {
+	if lastErr == nil {
+		return nil
+	}
+	write.releaseVariables()
 	// Without a transaction ID, the error has the request ID.
 	transactionID, _ := write.fetchTransactionID(ctx)
 	if transactionID == noTransactionID {
@@ -91,46 +139,15 @@ func (write *pendingWrite) createFinalError(ctx context.Context, lastErr error) 
 // fetchTransactionID asks a node, which knows the token and the effective request ID of every statement.
 // The node answers with an error message.
 func (write *pendingWrite) fetchTransactionID(ctx context.Context) (string, error) {
-	err := write.sendAttempt(ctx, modeIdentify)
+	err := write.sendAttempt(ctx, modeIdentify, func(values *boundValues) bindFunc { return values.bindIdentification })
 	var response gocql.RequestError
-	if errors.As(err, &response) && strings.HasPrefix(response.Message(), transactionIDPrefix) {
+	switch {
+	case errors.As(err, &response) && strings.HasPrefix(response.Message(), transactionIDPrefix):
 		return strings.TrimPrefix(response.Message(), transactionIDPrefix), nil
-	}
-	if err == nil {
-		err = errors.New("rondo: the node did not report a transaction ID, which needs Rondo 0.7.0 or later")
+	case errors.Is(err, errNotSent):
+		return noTransactionID, nil
+	case err == nil:
+		return "", errors.New("rondo: the node did not report a transaction ID")
 	}
 	return "", err
-}
-
-func isResponse(err error) bool {
-	var response gocql.RequestError
-	return errors.As(err, &response)
-}
-
-// isUnanswered reports whether err leaves the outcome of its copy open.
-func isUnanswered(err error) bool {
-	if err == nil {
-		return false
-	}
-	var response gocql.RequestError
-	if errors.As(err, &response) {
-		return response.Code() == gocql.ErrCodeWriteTimeout || response.Code() == gocql.ErrCodeReadTimeout
-	}
-	for _, connectionErr := range []error{
-		gocql.ErrTimeoutNoResponse, gocql.ErrTooManyTimeouts, gocql.ErrConnectionClosed,
-		io.EOF, io.ErrUnexpectedEOF, context.Canceled,
-	} {
-		if errors.Is(err, connectionErr) {
-			return true
-		}
-	}
-	var networkErr net.Error
-	// gocql has neither a type nor a variable for these two errors.
-	return errors.As(err, &networkErr) ||
-		strings.Contains(err.Error(), "heartbeat failed") || strings.Contains(err.Error(), "unable to read frame body")
-}
-
-func isRetryable(err error) bool {
-	return err != nil && (isUnanswered(err) || isRefusal(err) ||
-		errors.Is(err, gocql.ErrNoConnections) || errors.Is(err, gocql.ErrNoStreams))
 }

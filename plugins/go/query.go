@@ -1,7 +1,7 @@
 package rondo
 
 import (
-	"context"
+	"errors"
 
 	"github.com/gocql/gocql"
 )
@@ -10,11 +10,9 @@ import (
 type Query struct {
 	*gocql.Query
 
-	session             *Session
-	values              []any
-	payload             map[string][]byte
-	retriesOnlyRefusals bool
-	hasSpeculation      bool
+	session *Session
+	values  []any
+	payload map[string][]byte
 }
 
 // Exec is like gocql.Query.Exec.
@@ -24,12 +22,12 @@ func (query *Query) Exec() error {
 
 // Scan is like gocql.Query.Scan.
 func (query *Query) Scan(dest ...any) error {
-	return query.executeWith(func(attempt *gocql.Query) error { return attempt.Scan(dest...) })
+	return query.scanWith(func(attempt *gocql.Query) error { return attempt.Scan(dest...) })
 }
 
 // MapScan is like gocql.Query.MapScan.
 func (query *Query) MapScan(dest map[string]any) error {
-	return query.executeWith(func(attempt *gocql.Query) error { return attempt.MapScan(dest) })
+	return query.scanWith(func(attempt *gocql.Query) error { return attempt.MapScan(dest) })
 }
 
 // ScanCAS is like gocql.Query.ScanCAS.
@@ -52,17 +50,19 @@ func (query *Query) MapScanCAS(dest map[string]any) (applied bool, err error) {
 
 // Iter is like gocql.Query.Iter.
 func (query *Query) Iter() *Iter {
+	ctx := query.Context()
 	if !query.needsRequestID() {
-		return &Iter{Iter: query.Query.Iter()}
+		return &Iter{Iter: query.Query.WithContext(withRetryCounter(ctx)).Iter()}
 	}
 	rows := &gocql.Iter{}
-	err := query.executeWith(func(attempt *gocql.Query) error {
+	write := query.createWrite(func(attempt *gocql.Query) error {
 		rows = attempt.Iter()
 		// Only Close returns the error, so a copy is closed.
 		copied := *rows
 		return copied.Close()
 	})
-	return &Iter{Iter: rows, err: err}
+	err := write.execute(ctx)
+	return &Iter{rows, err, func(scanErr error) error { return write.createFinalError(ctx, scanErr) }}
 }
 
 func (query *Query) needsRequestID() bool {
@@ -70,67 +70,45 @@ func (query *Query) needsRequestID() bool {
 	return !hasRequestID && isWrite(query.Statement())
 }
 
+// scanWith returns gocql.ErrNotFound itself if that shows that the write has changed nothing.
+func (query *Query) scanWith(scan func(*gocql.Query) error) (err error) {
+	writeErr := query.executeWith(func(attempt *gocql.Query) error {
+		scanErr := scan(attempt)
+		if errors.Is(scanErr, gocql.ErrNotFound) && returnsDeletedRow(attempt.Statement()) {
+			err = scanErr
+			return nil
+		}
+		return scanErr
+	})
+	if writeErr != nil {
+		return writeErr
+	}
+	return err
+}
+
 func (query *Query) executeWith(execute func(*gocql.Query) error) error {
 	if !query.needsRequestID() {
-		return execute(query.Query)
+		return execute(query.Query.WithContext(withRetryCounter(query.Context())))
 	}
+	return query.createWrite(execute).execute(query.Context())
+}
+
+func (query *Query) createWrite(execute func(*gocql.Query) error) *pendingWrite {
 	// An UnknownOutcomeError can outlive the application's next Bind or Release.
-	snapshot := query.Query.WithContext(query.Context()).Bind(append([]any(nil), query.values...)...)
-	earlierAttemptCount := snapshot.Attempts()
-	write := pendingWrite{
+	snapshot := query.Query.WithContext(query.Context())
+	return &pendingWrite{
 		session: query.session,
+		request: snapshot,
 		payload: query.payload,
-		send: func(ctx context.Context, payload map[string][]byte) error {
-			return execute(snapshot.WithContext(ctx).CustomPayload(payload))
+		values:  []*boundValues{createBoundValues(*locateField[bindFunc](snapshot, "binding"), query.values)},
+		send: func(attempt attempt) error {
+			copied := snapshot.WithContext(attempt.ctx).CustomPayload(attempt.payload)
+			// gocql then uses the application's values only for routing and observers.
+			*locateField[bindFunc](copied, "binding") = attempt.bindings[0]
+			if attempt.isIdentification {
+				return copied.Bind().Exec()
+			}
+			return execute(copied)
 		},
-		mayHideCopies: func() bool {
-			return (query.hasSpeculation && snapshot.IsIdempotent()) ||
-				(!query.retriesOnlyRefusals && snapshot.Attempts() > earlierAttemptCount+1)
-		},
 	}
-	return write.execute(query.Context())
 }
-
-// Iter has the methods of gocql.Iter, and also reports the errors of the plug-in.
-type Iter struct {
-	*gocql.Iter
-	err error
-}
-
-// Close is like gocql.Iter.Close.
-func (iter *Iter) Close() error {
-	if iter.err != nil {
-		return iter.err
-	}
-	return iter.Iter.Close()
-}
-
-// SliceMap is like gocql.Iter.SliceMap.
-func (iter *Iter) SliceMap() ([]map[string]any, error) {
-	if iter.err != nil {
-		return nil, iter.err
-	}
-	return iter.Iter.SliceMap()
-}
-
-// RowData is like gocql.Iter.RowData.
-func (iter *Iter) RowData() (gocql.RowData, error) {
-	if iter.err != nil {
-		return gocql.RowData{}, iter.err
-	}
-	return iter.Iter.RowData()
-}
-
-// Scanner is like gocql.Iter.Scanner.
-func (iter *Iter) Scanner() gocql.Scanner {
-	if iter.err != nil {
-		return failedScanner{iter.err}
-	}
-	return iter.Iter.Scanner()
-}
-
-type failedScanner struct{ err error }
-
-func (failedScanner) Next() bool                { return false }
-func (scanner failedScanner) Scan(...any) error { return scanner.err }
-func (scanner failedScanner) Err() error        { return scanner.err }

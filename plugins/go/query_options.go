@@ -97,7 +97,6 @@ func (query *Query) CustomPayload(payload map[string][]byte) *Query {
 // RetryPolicy is like gocql.Query.RetryPolicy.
 func (query *Query) RetryPolicy(policy gocql.RetryPolicy) *Query {
 	query.Query.RetryPolicy(policy)
-	query.retriesOnlyRefusals = retriesOnlyRefusals(policy)
 	return query
 }
 
@@ -108,7 +107,6 @@ func (query *Query) SetSpeculativeExecutionPolicy(policy gocql.SpeculativeExecut
 		return query
 	}
 	query.Query.SetSpeculativeExecutionPolicy(policy)
-	query.hasSpeculation = policy != nil && policy.Attempts() > 0
 	return query
 }
 

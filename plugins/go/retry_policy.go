@@ -1,7 +1,8 @@
 package rondo
 
 import (
-	"errors"
+	"context"
+	"sync"
 
 	"github.com/gocql/gocql"
 )
@@ -13,8 +14,11 @@ type RefusalRetryPolicy struct {
 	NumRetries int
 }
 
-// Attempt reports whether query has a retry left.
+// Attempt reports whether this execution of query has a retry left.
 func (policy RefusalRetryPolicy) Attempt(query gocql.RetryableQuery) bool {
+	if counter, hasCounter := query.Context().Value(retryCounterKey{}).(*retryCounter); hasCounter {
+		return counter.countFailure(query) <= policy.NumRetries
+	}
 	return query.Attempts() <= policy.NumRetries
 }
 
@@ -26,18 +30,31 @@ func (RefusalRetryPolicy) GetRetryType(err error) gocql.RetryType {
 	return gocql.Rethrow
 }
 
-func isRefusal(err error) bool {
-	var response gocql.RequestError
-	if errors.As(err, &response) {
-		switch response.Code() {
-		case gocql.ErrCodeUnavailable, gocql.ErrCodeOverloaded, gocql.ErrCodeBootstrapping:
-			return true
-		}
-	}
-	return false
-}
-
 func retriesOnlyRefusals(policy gocql.RetryPolicy) bool {
 	_, isRefusalPolicy := policy.(RefusalRetryPolicy)
 	return policy == nil || isRefusalPolicy
+}
+
+type retryCounterKey struct{}
+
+// retryCounter counts the failures of one execution. Attempts of gocql also counts all other executions of a query or batch.
+type retryCounter struct {
+	mutex sync.Mutex
+	// page is the query for the current page.
+	page         gocql.RetryableQuery
+	failureCount int
+}
+
+func withRetryCounter(ctx context.Context) context.Context {
+	return context.WithValue(ctx, retryCounterKey{}, &retryCounter{})
+}
+
+func (counter *retryCounter) countFailure(page gocql.RetryableQuery) int {
+	counter.mutex.Lock()
+	defer counter.mutex.Unlock()
+	if page != counter.page {
+		counter.page, counter.failureCount = page, 0
+	}
+	counter.failureCount++
+	return counter.failureCount
 }

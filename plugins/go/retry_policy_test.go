@@ -1,6 +1,7 @@
 package rondo
 
 import (
+	"context"
 	"io"
 	"testing"
 
@@ -19,6 +20,8 @@ type attemptedQuery struct {
 }
 
 func (query attemptedQuery) Attempts() int { return query.attemptCount }
+
+func (attemptedQuery) Context() context.Context { return context.Background() }
 
 func TestRetryPolicyResendsOnlyRefusedRequests(t *testing.T) {
 	var policy gocql.RetryPolicy = RefusalRetryPolicy{NumRetries: 2}

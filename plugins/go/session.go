@@ -3,6 +3,7 @@ package rondo
 
 import (
 	"context"
+	"reflect"
 	"time"
 
 	"github.com/gocql/gocql"
@@ -23,8 +24,8 @@ type Session struct {
 	// Set it before the first write.
 	ResendTimeout time.Duration
 
-	requestIDs          *requestIDSource
-	retriesOnlyRefusals bool
+	requestIDs   *requestIDSource
+	isTokenAware bool
 }
 
 // CreateSession replaces cluster.CreateSession. Unless cluster has a retry policy, it uses RefusalRetryPolicy.
@@ -38,10 +39,10 @@ func CreateSession(cluster *gocql.ClusterConfig) (*Session, error) {
 		return nil, err
 	}
 	return &Session{
-		Session:             session,
-		ResendTimeout:       defaultResendTimeout,
-		requestIDs:          &requestIDSource{session: session},
-		retriesOnlyRefusals: retriesOnlyRefusals(config.RetryPolicy),
+		Session:       session,
+		ResendTimeout: defaultResendTimeout,
+		requestIDs:    &requestIDSource{session: session},
+		isTokenAware:  reflect.TypeOf(config.PoolConfig.HostSelectionPolicy) == reflect.TypeOf(gocql.TokenAwareHostPolicy(nil)),
 	}, nil
 }
 
@@ -50,13 +51,13 @@ func (session *Session) Query(statement string, values ...any) *Query {
 	return session.wrapQuery(session.Session.Query(enableValues(statement))).Bind(values...)
 }
 
-// Bind is like gocql.Session.Bind. The function bind must return the same values each time that it is called.
+// Bind is like gocql.Session.Bind.
 func (session *Session) Bind(statement string, bind func(*gocql.QueryInfo) ([]any, error)) *Query {
 	return session.wrapQuery(session.Session.Bind(enableValues(statement), bind))
 }
 
 func (session *Session) wrapQuery(query *gocql.Query) *Query {
-	return &Query{Query: query, session: session, retriesOnlyRefusals: session.retriesOnlyRefusals}
+	return &Query{Query: query, session: session}
 }
 
 // ExecuteBatch is like gocql.Session.ExecuteBatch.
@@ -83,26 +84,40 @@ func (session *Session) MapExecuteBatchCAS(batch *gocql.Batch, dest map[string]a
 }
 
 func (session *Session) executeBatch(batch *gocql.Batch, execute func(*gocql.Batch) error) error {
-	if _, hasRequestID := batch.CustomPayload[requestIDKey]; hasRequestID {
-		return execute(batch)
-	}
 	// An UnknownOutcomeError can outlive the application's next change of batch.
-	snapshot := batch.WithContext(batch.Context())
-	snapshot.Entries = append([]gocql.BatchEntry(nil), batch.Entries...)
-	for index := range snapshot.Entries {
-		snapshot.Entries[index].Args = append([]any(nil), snapshot.Entries[index].Args...)
+	snapshot := batch.WithContext(withRetryCounter(batch.Context()))
+	if _, hasRequestID := batch.CustomPayload[requestIDKey]; hasRequestID {
+		return execute(snapshot)
 	}
-	earlierAttemptCount := batch.Attempts()
+	if session.isTokenAware {
+		// gocql computes no routing key for an entry with a binding, and needs none.
+		*locateField[[]byte](snapshot, "routingKey"), _ = batch.GetRoutingKey()
+	}
+	snapshot.Entries = append([]gocql.BatchEntry(nil), batch.Entries...)
+	values := make([]*boundValues, len(snapshot.Entries))
+	for index := range snapshot.Entries {
+		entry := &snapshot.Entries[index]
+		if binding := *locateField[bindFunc](entry, "binding"); binding != nil || len(entry.Args) > 0 {
+			values[index] = createBoundValues(binding, entry.Args)
+		}
+	}
 	write := pendingWrite{
 		session: session,
+		request: snapshot,
 		payload: batch.CustomPayload,
-		send: func(ctx context.Context, payload map[string][]byte) error {
-			attempt := snapshot.WithContext(ctx)
-			attempt.CustomPayload = payload
-			return execute(attempt)
+		values:  values,
+		send: func(attempt attempt) error {
+			copied := snapshot.WithContext(attempt.ctx)
+			copied.CustomPayload = attempt.payload
+			copied.Entries = append([]gocql.BatchEntry(nil), snapshot.Entries...)
+			for index := range copied.Entries {
+				*locateField[bindFunc](&copied.Entries[index], "binding") = attempt.bindings[index]
+			}
+			if attempt.isIdentification {
+				return session.Session.ExecuteBatch(copied)
+			}
+			return execute(copied)
 		},
-		// gocql exposes neither the retry policy nor the speculative execution policy of a batch.
-		mayHideCopies: func() bool { return snapshot.IsIdempotent() || snapshot.Attempts() > earlierAttemptCount+1 },
 	}
 	return write.execute(batch.Context())
 }

@@ -1,10 +1,19 @@
 package rondo
 
-import "strings"
+import (
+	"regexp"
+	"strings"
+)
+
+var returningKeyword = regexp.MustCompile(`(?i)\bRETURNING\b`)
 
 func isWrite(statement string) bool {
 	text := skipComments(statement)
 	return hasKeyword(text, "INSERT") || hasKeyword(text, "UPDATE") || hasKeyword(text, "DELETE") || hasKeyword(text, "BEGIN")
+}
+
+func returnsDeletedRow(statement string) bool {
+	return hasKeyword(skipComments(statement), "DELETE") && returningKeyword.MatchString(statement)
 }
 
 // isMetadataChange reports whether statement changes the schema or the roles, or truncates a table.

@@ -31,9 +31,14 @@ func main() {
 	if err := agent.openSession(os.Args[1], os.Args[2], options); err != nil {
 		log.Fatal(err)
 	}
+	runCommand := agent.runStatements
+	if options["outcomes"] {
+		agent.pluginSession.ResendTimeout = 300 * time.Millisecond
+		runCommand = createOutcomeCommands(agent.pluginSession, agent.speculation).runCommand
+	}
 	fmt.Println("@ready ok")
 	for input := bufio.NewScanner(os.Stdin); input.Scan(); {
-		go agent.executeLine(input.Text())
+		go executeLine(runCommand, input.Text())
 	}
 }
 
@@ -81,22 +86,28 @@ func (agent *agent) openSession(host, port string, options map[string]bool) (err
 	return err
 }
 
-func (agent *agent) executeLine(line string) {
-	var tag, kind string
+func executeLine(runCommand func(string) (string, error), line string) {
+	tag, command, _ := strings.Cut(line, " ")
+	outcome, err := runCommand(command)
+	if err != nil {
+		outcome = strings.TrimPrefix(fmt.Sprintf("%T", err), "*gocql.RequestErr")
+	}
+	fmt.Printf("@%s %s\n", tag, outcome)
+}
+
+func (agent *agent) runStatements(line string) (string, error) {
+	var kind string
 	var isIdempotent bool
 	var firstKey, value, count int
-	_, err := fmt.Sscan(line, &tag, &kind, &isIdempotent, &firstKey, &value, &count)
+	_, err := fmt.Sscan(line, &kind, &isIdempotent, &firstKey, &value, &count)
 	isApplied := false
 	for key := firstKey; key < firstKey+count && err == nil; key++ {
 		isApplied, err = agent.executeStatement(kind, isIdempotent, key, value)
 	}
-	outcome := "ok"
-	if err != nil {
-		outcome = strings.TrimPrefix(fmt.Sprintf("%T", err), "*gocql.RequestErr")
-	} else if !isApplied {
-		outcome = "not-applied"
+	if !isApplied {
+		return "not-applied", err
 	}
-	fmt.Printf("@%s %s\n", tag, outcome)
+	return "ok", err
 }
 
 func (agent *agent) executeStatement(kind string, isIdempotent bool, key, value int) (isApplied bool, err error) {

@@ -2,11 +2,15 @@
 
 const { setTimeout: sleep } = require('node:timers/promises');
 const { errors, types } = require('cassandra-driver');
+const { RecordedRequest } = require('./recorded-request.js');
 const { UnknownOutcomeError, getStatus } = require('./status.js');
 
 /** @import { Client } from 'cassandra-driver' */
 /** @import { RequestIdSource } from './request-id-source.js' */
 /** @typedef {Record<string, Buffer>} Payload */
+
+/** The property of the mode in a payload, through which the driver's request reaches its write. */
+const RECORDED_REQUEST = Symbol('recorded request');
 
 const REQUEST_ID_KEY = 'request-id';
 const MODE_KEY = 'request-mode';
@@ -26,20 +30,17 @@ const TIMEOUT_CODES = new Set([codes.writeTimeout, codes.readTimeout]);
 class PendingWrite {
   #context;
   #payload;
-  #isIdempotent;
   #sendRequest;
-  #frameCount = 0;
+  #request = new RecordedRequest();
 
   /**
    * @param {{ client: Client, resendTimeout: number, requestIds: RequestIdSource }} context
    * @param {Payload | undefined} payload the application's custom payload
-   * @param {boolean} isIdempotent whether the driver may send copies whose errors it does not report
    * @param {(payload: Payload) => Promise<types.ResultSet>} sendRequest
    */
-  constructor(context, payload, isIdempotent, sendRequest) {
+  constructor(context, payload, sendRequest) {
     this.#context = context;
-    this.#payload = payload;
-    this.#isIdempotent = isIdempotent;
+    this.#payload = { ...payload };
     this.#sendRequest = sendRequest;
   }
 
@@ -52,7 +53,8 @@ class PendingWrite {
     try {
       return await this.#sendAttempt(requestId, MODE_AUTOMATIC);
     } catch (error) {
-      if (!this.#mayHaveApplied(error)) {
+      if (this.#isFinal(error)) {
+        this.#request.close();
         throw error;
       }
       return this.#resendUntilTimeout(requestId, error);
@@ -65,22 +67,28 @@ class PendingWrite {
    */
   #sendAttempt(requestId, mode) {
     const payload = { ...this.#payload, [REQUEST_ID_KEY]: requestId, [MODE_KEY]: mode };
-    if (this.#isIdempotent) {
-      // The driver reads the payload for each frame, and has no other per-request hook that sees speculative executions.
-      Object.defineProperty(payload, MODE_KEY, {
-        get: () => {
-          this.#frameCount++;
-          return mode;
-        },
-      });
+    if (this.#request.isCreated()) {
+      return this.#request.sendCopy(this.#context.client, payload, mode === MODE_IDENTIFY);
     }
+    payload[MODE_KEY] = Object.assign(Buffer.from(mode), { [RECORDED_REQUEST]: this.#request });
     return this.#sendRequest(payload);
   }
 
-  /** @param {unknown} error that of the first attempt */
-  #mayHaveApplied(error) {
+  /**
+   * Returns whether no frame can apply, and the driver's error needs no resend.
+   *
+   * @param {unknown} error that of the first attempt
+   */
+  #isFinal(error) {
     const nodeErrors = error instanceof errors.NoHostAvailableError ? Object.values(error.innerErrors ?? {}) : [error];
-    return this.#frameCount > 1 || nodeErrors.some(isUnanswered);
+    if (nodeErrors.some(isUnanswered)) {
+      return false;
+    }
+    const { frameCount } = this.#request;
+    // The driver repeats a request that is not idempotent only after a refusal.
+    const hasHiddenCopy = frameCount > 1 && this.#request.isIdempotent();
+    const isRefusal = error instanceof errors.ResponseError || error instanceof errors.NoHostAvailableError;
+    return frameCount === 0 || (isRefusal && !hasHiddenCopy);
   }
 
   /**
@@ -109,6 +117,10 @@ class PendingWrite {
    * @param {unknown} lastError
    */
   async #createFinalError(requestId, lastError) {
+    this.#request.close();
+    if (this.#request.frameCount === 0) {
+      return lastError;
+    }
     const transactionId = await this.#fetchTransactionId(requestId).catch(() => undefined);
     if (transactionId === NO_TRANSACTION_ID) {
       return lastError;
@@ -138,12 +150,25 @@ class PendingWrite {
       }
       throw error;
     }
-    throw new Error('The node did not report a transaction ID, which needs Rondo 0.7.0 or later');
+    throw new Error('The node did not report a transaction ID');
   }
 }
 
 /**
- * Returns whether `error` leaves the outcome of its copy open.
+ * Passes a new request of the driver to its write, if it has one, and returns `request`.
+ *
+ * @param {import('./recorded-request.js').Request} request
+ */
+function recordRequest(request) {
+  const payload = /** @type {Record<string, { [RECORDED_REQUEST]?: RecordedRequest }> | undefined} */ (
+    request.options.getCustomPayload()
+  );
+  payload?.[MODE_KEY]?.[RECORDED_REQUEST]?.adoptRequest(request);
+  return request;
+}
+
+/**
+ * Returns whether `error` is a timeout or the loss of a connection.
  *
  * @param {unknown} error
  */
@@ -163,4 +188,4 @@ function isRetryable(error) {
   );
 }
 
-module.exports = { PendingWrite, REQUEST_ID_KEY };
+module.exports = { PendingWrite, REQUEST_ID_KEY, recordRequest };

@@ -67,6 +67,6 @@ class RequestIdSource:
             if not query.done():
                 query.set_exception(error)
 
-        # The driver runs a callback for each speculative execution that is answered.
+        # A timeout of the driver can race with the response, and then both callbacks run.
         start_query(session, _TIME_QUERY).add_callbacks(record_time, record_error)
         return query

@@ -1,12 +1,15 @@
-"""Selects the requests of a session that get a request ID."""
+"""Selects the requests of a session that the plug-in handles."""
 
 from __future__ import annotations
 
 import re
+from typing import Any
 
-from cassandra.cluster import ResponseFuture, Session
+from cassandra.cluster import EXEC_PROFILE_DEFAULT, ResponseFuture, Session
+from cassandra.policies import NoSpeculativeExecutionPlan
 from cassandra.query import BatchStatement, BoundStatement
 
+from rondo_plugin._read_future import ReadFuture
 from rondo_plugin._request_ids import RequestIdSource
 from rondo_plugin._write_future import REQUEST_ID_KEY, WriteFuture
 
@@ -24,14 +27,32 @@ def enable_exactly_once(session: Session, resend_timeout: float = 10.0) -> Sessi
     if not resend_timeout >= 0:
         raise ValueError(f"resend_timeout must not be negative, but is {resend_timeout}")
     request_ids = RequestIdSource()
+    create_driver_future = session._create_response_future
+
+    # A request listener would not learn the execution profile.
+    def create_future(
+        query: Any,
+        parameters: Any,
+        trace: bool,
+        custom_payload: Any,
+        timeout: Any,
+        execution_profile: Any = EXEC_PROFILE_DEFAULT,
+        paging_state: bytes | None = None,
+        host: Any = None,
+    ) -> ResponseFuture:
+        future = create_driver_future(
+            query, parameters, trace, custom_payload, timeout, execution_profile, paging_state, host
+        )
+        if _is_write(future) and REQUEST_ID_KEY not in (future.message.custom_payload or ()):
+            WriteFuture.convert_future(future, request_ids, resend_timeout)
+        elif not isinstance(future._spec_execution_plan, NoSpeculativeExecutionPlan):
+            profile = session._maybe_get_execution_profile(execution_profile)
+            ReadFuture.convert_future(future, profile.speculative_execution_policy)
+        return future
+
+    session._create_response_future = create_future
     request_ids.synchronize_clock(session)
-    session.add_request_init_listener(_adopt_write, request_ids, resend_timeout)
     return session
-
-
-def _adopt_write(future: ResponseFuture, request_ids: RequestIdSource, resend_timeout: float) -> None:
-    if _is_write(future) and REQUEST_ID_KEY not in (future.message.custom_payload or ()):
-        WriteFuture.convert_future(future, request_ids, resend_timeout)
 
 
 def _is_write(future: ResponseFuture) -> bool:

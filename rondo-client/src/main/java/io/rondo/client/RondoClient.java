@@ -18,6 +18,7 @@ import io.rondo.plugin.internal.AttemptErrors;
 import io.rondo.plugin.internal.ClusterClock;
 import io.rondo.plugin.internal.Futures;
 import io.rondo.plugin.internal.RequestIds;
+import io.rondo.plugin.internal.StatementValues;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -101,12 +102,7 @@ public final class RondoClient implements AutoCloseable {
 
     /** The asynchronous form of {@link #write}. */
     public CompletionStage<WriteResult> writeAsync(Write write) {
-        HedgedRequest request = createRequest(write);
-        return request.start()
-                .handle((result, error) -> error == null
-                        ? createResult(write, result)
-                        : resolveError(write, request.mayHaveApplied(), error))
-                .thenCompose(Function.identity());
+        return sendWrite(new Write(write.id(), StatementValues.copyValues(write.statement(), context.session())));
     }
 
     /** Returns all rows of a {@code SELECT}, hedging each page. A write passed here could be applied twice. */
@@ -146,6 +142,15 @@ public final class RondoClient implements AutoCloseable {
         }
     }
 
+    private CompletionStage<WriteResult> sendWrite(Write write) {
+        HedgedRequest request = createRequest(write);
+        return request.start()
+                .handle((result, error) -> error == null
+                        ? completedFuture(createResult(result))
+                        : resolveError(write, request.mayHaveApplied(), error))
+                .thenCompose(Function.identity());
+    }
+
     /** With the token, the server refuses a statement whose status cannot be queried there. */
     private HedgedRequest createRequest(Write write) {
         ByteBuffer token = ByteBuffer.allocate(Long.BYTES).putLong(0, write.id().token());
@@ -159,15 +164,11 @@ public final class RondoClient implements AutoCloseable {
                 .start()
                 .exceptionallyCompose(
                         error -> failedFuture(new UnknownOutcomeException(write.id(), AttemptErrors.unwrap(error))))
-                .thenCompose(result -> createResult(write, result));
+                .thenApply(RondoClient::createResult);
     }
 
-    private CompletionStage<WriteResult> createResult(Write write, AsyncResultSet result) {
-        boolean applied = result.wasApplied();
-        List<Row> rows = addRows(new ArrayList<>(), result);
-        return !result.getColumnDefinitions().contains("[applied]") && !Statements.reportsOutcome(write.statement())
-                ? getOutcome(write).thenApply(status -> new WriteResult(status == TransactionStatus.APPLIED, rows))
-                : completedFuture(new WriteResult(applied, rows));
+    private static WriteResult createResult(AsyncResultSet result) {
+        return new WriteResult(result.wasApplied(), addRows(new ArrayList<>(), result));
     }
 
     private CompletionStage<TransactionStatus> getOutcome(Write write) {

@@ -1,6 +1,5 @@
 package io.rondo.client;
 
-import com.datastax.oss.driver.api.core.cql.BatchStatement;
 import com.datastax.oss.driver.api.core.cql.BoundStatement;
 import com.datastax.oss.driver.api.core.cql.SimpleStatement;
 import com.datastax.oss.driver.api.core.cql.Statement;
@@ -18,14 +17,8 @@ final class Statements {
 
     private Statements() {}
 
-    /** Returns whether the result of {@code statement} means "applied" if it lacks that column. For a transaction on release 0.6.0 it does not. */
-    static boolean reportsOutcome(Statement<?> statement) {
-        return statement instanceof BatchStatement
-                || PLAIN_WRITE_START.matcher(getQuery(statement)).lookingAt();
-    }
-
     static boolean mayHaveElseBranch(Statement<?> statement) {
-        return !reportsOutcome(statement)
+        return !PLAIN_WRITE_START.matcher(getQuery(statement)).lookingAt()
                 && ELSE_KEYWORD.matcher(getQuery(statement)).find();
     }
 

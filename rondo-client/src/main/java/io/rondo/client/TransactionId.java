@@ -17,11 +17,11 @@ public record TransactionId(long token, UUID requestId) {
         }
     }
 
-    /** Parses the {@code <token>:<request UUID>} form that {@link #toString()} returns. */
+    /** Parses the {@code <token>:<request UUID>} form that {@link #toString()} returns. It omits the table that can follow in the ID of a plug-in. */
     public static TransactionId parse(String text) {
         String[] parts = text.strip().split(":", -1);
         try {
-            if (parts.length != 2) {
+            if (parts.length != 2 && !(parts.length == 3 && parts[2].contains("."))) {
                 throw new IllegalArgumentException("expected <token>:<request UUID>");
             }
             return new TransactionId(Long.parseLong(parts[0]), UUID.fromString(parts[1]));

@@ -27,6 +27,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -35,7 +36,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class RondoClientTest {
     private static final SimpleStatement UPDATE =
@@ -238,32 +238,20 @@ class RondoClientTest {
     }
 
     @Test
-    void readsTheStatusOfATransactionBecauseItsResultOmitsIt() {
+    void resendsTheValuesOfTheCall() {
         client = RondoClient.create(session, WITHOUT_HEDGING);
-        cluster.handler =
-                replyWithStatus("NOT_APPLIED", request -> request.reply(createRow(Cell.ofText("owner", "ann"))));
+        List<Integer> items = new CopyOnWriteArrayList<>(List.of(1));
+        cluster.handler = request -> {
+            items.add(2);
+            request.reply(items.size() == 2 ? WRITE_TIMEOUT : createResult(true));
+        };
 
-        WriteResult result = client.write(client.newWrite(UPDATE.setQuery("-- A trade.\n/* v2 */ begin\ttransaction")));
+        client.write(client.newWrite(UPDATE.setPositionalValues(List.of(items))));
 
-        assertThat(result.applied()).isFalse();
-        assertThat(result.rows()).hasSize(1);
-    }
-
-    @ParameterizedTest
-    @ValueSource(
-            strings = {
-                "\uFEFFBEGIN TRANSACTION",
-                "BEGIN\uFEFFTRANSACTION",
-                "/* */ BEGIN TRANSACTION /* */ UPDATE",
-                "\u00A0?"
-            })
-    void queriesTheStatusOfAnyTextButAPlainWrite(String query) {
-        client = RondoClient.create(session);
-        cluster.handler =
-                replyWithStatus("NOT_APPLIED", request -> request.reply(createRow(Cell.ofText("owner", "ann"))));
-
-        assertThat(client.write(client.newWrite(UPDATE.setQuery(query))).applied())
-                .isFalse();
+        assertThat(cluster.requests)
+                .extracting(request -> request.getQuery().options.positionalValues)
+                .hasSize(2)
+                .containsOnly(cluster.requests.get(0).getQuery().options.positionalValues);
     }
 
     @Test

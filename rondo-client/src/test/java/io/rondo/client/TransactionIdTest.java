@@ -31,6 +31,7 @@ class TransactionIdTest {
         TransactionId id = new TransactionId(Long.MIN_VALUE + 1, new RequestIds(() -> 1).generateId());
 
         assertThat(TransactionId.parse(" " + id + "\r\n")).isEqualTo(id);
+        assertThat(TransactionId.parse(id + ":game.wallets")).isEqualTo(id);
     }
 
     @ParameterizedTest

@@ -13,6 +13,7 @@ import com.datastax.oss.driver.api.core.type.reflect.GenericType;
 import com.datastax.oss.driver.internal.core.cql.ResultSets;
 import com.datastax.oss.driver.internal.core.session.SessionWrapper;
 import io.rondo.plugin.internal.Futures;
+import io.rondo.plugin.internal.StatementValues;
 import java.time.Duration;
 import java.util.concurrent.CompletionStage;
 import org.jspecify.annotations.Nullable;
@@ -104,6 +105,10 @@ public final class ExactlyOnceSession extends SessionWrapper implements CqlSessi
     }
 
     private CompletionStage<AsyncResultSet> startWrite(Statement<?> statement) {
-        return new PendingWrite(this, statement, resendTimeout).start(requestIdSource);
+        // The driver's error for a closed session would not show that nothing was sent.
+        return isClosed()
+                ? delegate.executeAsync(statement)
+                : new PendingWrite(this, StatementValues.copyValues(statement, delegate), resendTimeout)
+                        .start(requestIdSource);
     }
 }

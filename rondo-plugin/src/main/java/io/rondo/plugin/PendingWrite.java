@@ -1,11 +1,15 @@
 package io.rondo.plugin;
 
 import com.datastax.oss.driver.api.core.DriverException;
+import com.datastax.oss.driver.api.core.config.DriverExecutionProfile;
 import com.datastax.oss.driver.api.core.cql.AsyncResultSet;
 import com.datastax.oss.driver.api.core.cql.ExecutionInfo;
 import com.datastax.oss.driver.api.core.cql.Statement;
+import com.datastax.oss.driver.api.core.servererrors.CoordinatorException;
 import com.datastax.oss.driver.api.core.servererrors.InvalidConfigurationInQueryException;
 import com.datastax.oss.driver.internal.core.context.InternalDriverContext;
+import com.datastax.oss.driver.internal.core.cql.Conversions;
+import com.datastax.oss.driver.internal.core.specex.NoSpeculativeExecutionPolicy;
 import com.datastax.oss.driver.internal.core.util.concurrent.CompletableFutures;
 import io.rondo.plugin.internal.AttemptErrors;
 import io.rondo.plugin.internal.RequestIds;
@@ -72,7 +76,7 @@ final class PendingWrite extends CompletableFuture<AsyncResultSet> {
         return isCancelled;
     }
 
-    /** Throws, as the driver does, if a value cannot be encoded. */
+    /** Throws, as the driver does, if the statement is malformed. */
     private CompletionStage<AsyncResultSet> sendStatement(UUID requestId, byte mode) {
         return session.getDelegate()
                 .executeAsync(RequestIds.attachId(statement, requestId, MODE_KEY, ByteBuffer.wrap(new byte[] {mode})));
@@ -112,16 +116,26 @@ final class PendingWrite extends CompletableFuture<AsyncResultSet> {
     }
 
     /** Includes the copies that the driver's retry and speculative execution policies have sent. */
-    private static boolean mayAnyCopyHaveApplied(Throwable error) {
-        if (!(error instanceof DriverException)) {
-            return false;
+    private boolean mayAnyCopyHaveApplied(Throwable error) {
+        if (AttemptErrors.mayHaveApplied(error)) {
+            return true;
         }
         ExecutionInfo info = ((DriverException) error).getExecutionInfo();
-        return AttemptErrors.mayHaveApplied(error)
-                || (info != null
-                        && (info.getSpeculativeExecutionCount() > 0
-                                || info.getErrors().stream()
-                                        .anyMatch(entry -> AttemptErrors.mayHaveApplied(entry.getValue()))));
+        return info != null
+                && (info.getSpeculativeExecutionCount() > 0
+                        || info.getErrors().stream().anyMatch(entry -> AttemptErrors.mayHaveApplied(entry.getValue()))
+                        // A speculative execution can start after the driver has counted them, and another node may
+                        // accept it.
+                        || (error instanceof CoordinatorException
+                                && AttemptErrors.isRetryable(error)
+                                && maySpeculate()));
+    }
+
+    private boolean maySpeculate() {
+        InternalDriverContext context = (InternalDriverContext) session.getContext();
+        DriverExecutionProfile profile = Conversions.resolveExecutionProfile(statement, context);
+        return Conversions.resolveIdempotence(statement, profile)
+                && !(context.getSpeculativeExecutionPolicy(profile.getName()) instanceof NoSpeculativeExecutionPolicy);
     }
 
     /** A closing session rejects or cancels the scheduled task. */
@@ -173,8 +187,7 @@ final class PendingWrite extends CompletableFuture<AsyncResultSet> {
                 .thenCompose(response -> response)
                 .handle((result, wrappedError) -> {
                     if (wrappedError == null) {
-                        throw new IllegalStateException(
-                                "The node did not report a transaction ID, which needs Rondo 0.7.0 or later");
+                        throw new IllegalStateException("The node did not report a transaction ID");
                     }
                     Throwable error = AttemptErrors.unwrap(wrappedError);
                     String message = String.valueOf(error.getMessage());

@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.UnaryOperator;
 
 /** The Java driver's agent. resends/agent.py describes its arguments and input. */
 public final class Agent {
@@ -49,11 +50,13 @@ public final class Agent {
         InetSocketAddress address = new InetSocketAddress(arguments[0], Integer.parseInt(arguments[1]));
         try (CqlSession session = openSession(address, List.of(arguments[2].split(",", -1)));
                 ExecutorService threads = Executors.newCachedThreadPool()) {
-            Agent agent = new Agent(session, Path.of(arguments[3]));
+            UnaryOperator<String> commands = arguments[2].contains("outcomes")
+                    ? new OutcomeCommands(session)::runCommand
+                    : new Agent(session, Path.of(arguments[3]))::runStatements;
             System.out.println("@ready ok");
             new BufferedReader(new InputStreamReader(System.in, UTF_8))
                     .lines()
-                    .forEach(line -> threads.execute(() -> agent.executeLine(line)));
+                    .forEach(line -> threads.execute(() -> executeLine(commands, line)));
         }
     }
 
@@ -74,28 +77,38 @@ public final class Agent {
                 .withLocalDatacenter("dc1")
                 .withConfigLoader(config.build())
                 .build();
+        if (options.contains("outcomes")) {
+            return ExactlyOnceSession.wrap(session, Duration.ofMillis(300));
+        }
         return options.contains("plugin") ? ExactlyOnceSession.wrap(session) : session;
     }
 
-    private void executeLine(String line) {
-        String[] fields = line.split(" ", -1);
-        boolean isIdempotent = fields[2].equals("1");
-        int firstKey = Integer.parseInt(fields[3]);
-        int value = Integer.parseInt(fields[4]);
-        int count = Integer.parseInt(fields[5]);
-        String outcome = "ok";
+    private static void executeLine(UnaryOperator<String> commands, String line) {
+        String[] tagAndCommand = line.split(" ", 2);
+        String outcome;
         try {
-            for (int key = firstKey; key < firstKey + count; key++) {
-                Statement<?> statement = createStatement(fields[1], key, value);
-                if (!session.execute(isIdempotent ? statement.setIdempotent(true) : statement)
-                        .wasApplied()) {
-                    outcome = "not-applied";
-                }
-            }
+            outcome = commands.apply(tagAndCommand[1]);
         } catch (RuntimeException e) {
             outcome = e.getClass().getSimpleName();
         }
-        System.out.println("@" + fields[0] + " " + outcome);
+        System.out.println("@" + tagAndCommand[0] + " " + outcome);
+    }
+
+    private String runStatements(String line) {
+        String[] fields = line.split(" ", -1);
+        boolean isIdempotent = fields[1].equals("1");
+        int firstKey = Integer.parseInt(fields[2]);
+        int value = Integer.parseInt(fields[3]);
+        int count = Integer.parseInt(fields[4]);
+        String outcome = "ok";
+        for (int key = firstKey; key < firstKey + count; key++) {
+            Statement<?> statement = createStatement(fields[0], key, value);
+            if (!session.execute(isIdempotent ? statement.setIdempotent(true) : statement)
+                    .wasApplied()) {
+                outcome = "not-applied";
+            }
+        }
+        return outcome;
     }
 
     private Statement<?> createStatement(String kind, int key, int value) {
