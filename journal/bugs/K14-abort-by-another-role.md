@@ -39,3 +39,15 @@ It does not show that no fix exists, for two reasons:
 - The wrong answer is the price of a requirement. If any role's query aborted the request, as in 0.6.0, every answer would be true.
 - An ID that also named a table of the request would keep all three properties: the query would need `MODIFY` on that table, as `SELECT transaction_status(?) FROM` a table does. The plug-ins get their IDs from a node, so they could have such IDs.
   It was not built. Older IDs would still need one of the three choices, so the bug would stay open for them, and released versions of `rondo-client` cannot parse a longer ID.
+
+## In 0.8.0
+
+`ABORTED` is true again. Of the three properties above, an ID without a table gives up the second.
+
+- **Fix.** A query by such an ID aborts the request for every role. It also widens an abort that the role has left with a query on one of its own tables, or fails if another role's request has run since.
+  That step changes what a replica computes, so it is a new `AbortScope`, used once all nodes run 0.8.0.
+- An ID may name a table. Its query needs `MODIFY` on that table, and its abort has an owner. With logins, nodes give the plug-ins such IDs.
+  A `DROP` revokes the grants on a table, so after a change of that table a role without the grant is treated as if the ID named none.
+- **Cost.** A role that may modify any table, and knows the token and UUID of a pending request, can abort it by omitting the table. So the table prevents mistakes, and no attack. The request is refused, and no answer is wrong.
+  The plug-ins' IDs have 74 random bits. Taking an ID with a write is still impossible.
+- **Tests.** `RequestOwnerTest.statusThatAnUnrelatedRoleGetsAgreesWithTheData` now passes. `roleCannotAbortARequestOnTablesThatItMayNotModify` and two others now use an ID with a table.

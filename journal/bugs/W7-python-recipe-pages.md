@@ -11,3 +11,11 @@
 - **Node.js.** That recipe's `read` had only the first page in `rows`, 5,000 of 12,000, and iteration fetched the others without its retries. It now requests each page too.
 - **Tests.** `a read returns the rows of all pages` in `examples/node`; `test_read_hedges_every_page` and `test_refused_request_is_not_resent_to_the_same_node` in `examples/python/test_rondo_client.py`.
 - **Cost.** `read` fetches all pages before it returns, as `rondo-client` does.
+
+## The plug-in
+
+Release 0.7.0 replaced the recipe with a plug-in that left reads to the driver, so speculative reads repeated and omitted pages again. A model noticed that in the docs.
+
+- **Fix.** A request with speculative executions ignores every response after its first. Each further page has a future of its own, with a timeout and speculative executions.
+  The plug-in wraps the session's `_create_response_future`, because a request listener does not learn the execution profile.
+- **Test.** "late response for each page" in `driver-tests/resends/outcomes.py`.

@@ -1,9 +1,10 @@
 'use strict';
 
 const { isDeepStrictEqual } = require('node:util');
+const RequestHandler = require('cassandra-driver/lib/request-handler');
 const { copyObject } = require('./objects.js');
 
-/** @import { Client, ExecutionOptions, types } from 'cassandra-driver' */
+/** @import { Client, ExecutionOptions } from 'cassandra-driver' */
 /** @typedef {Record<string, Buffer>} Payload */
 /** @typedef {{ protocolVersion: number, encode(value: unknown, type: unknown): unknown }} Encoder */
 
@@ -15,10 +16,6 @@ const { copyObject } = require('./objects.js');
  * @property {(this: Request, encoder: Encoder, streamId: number) => Buffer} write
  * @property {(this: Request) => Request} clone
  */
-
-/** @type {{ send(request: Request, options: ExecutionOptions, client: Client): Promise<types.ResultSet> }} */
-// @ts-expect-error The driver has no types for its internals.
-const RequestHandler = require('cassandra-driver/lib/request-handler');
 
 /** The request of one write. It counts its frames, and gives them the same values although the application reuses its objects. */
 class RecordedRequest {

@@ -28,7 +28,11 @@ public final class Identification {
         return CqlException.configuration(PREFIX + "none");
     }
 
-    /** @param tokens that of one partition of the request, under each partition key that its table has had; not empty */
+    /**
+     * Ends {@code execution} with its transaction ID.
+     *
+     * @param tokens that of one partition of the request, under each partition key that its table has had; not empty
+     */
     public static void reportTransactionId(
             Execution execution, List<OutcomeLocator.Source> sources, RequestId id, LongSet tokens) {
         // Without logins a table decides nothing, and a node of release 0.7.0 cannot parse it.

@@ -6,6 +6,7 @@ import com.datastax.oss.driver.api.core.NodeUnavailableException;
 import com.datastax.oss.driver.api.core.RequestThrottlingException;
 import com.datastax.oss.driver.api.core.connection.BusyConnectionException;
 import com.datastax.oss.driver.api.core.connection.FrameTooLongException;
+import com.datastax.oss.driver.api.core.servererrors.BootstrappingException;
 import com.datastax.oss.driver.api.core.servererrors.FunctionFailureException;
 import com.datastax.oss.driver.api.core.servererrors.OverloadedException;
 import com.datastax.oss.driver.api.core.servererrors.ProtocolError;
@@ -27,6 +28,7 @@ public final class AttemptErrors {
                 || error instanceof RequestThrottlingException
                 || error instanceof UnavailableException
                 || error instanceof OverloadedException
+                || error instanceof BootstrappingException
                 || error instanceof ServerError
                 || error instanceof FunctionFailureException
                 || error instanceof QueryValidationException);
