@@ -152,6 +152,16 @@ final class IndexedCommand implements Command {
     }
 
     @Override
+    public boolean isProvisional(byte[] result) {
+        ByteReader reader = new ByteReader(result);
+        if (!Submission.readNeededKeys(reader).isEmpty()) {
+            return true;
+        }
+        var _ = reader.readList(EntryReference::read);
+        return write.isProvisional(reader.readBytes());
+    }
+
+    @Override
     public boolean addsData() {
         return write.addsData();
     }

@@ -45,6 +45,11 @@ final class Submission implements Callback<byte[]> {
         return new ByteWriter().writeByteArrays(keys).toArray();
     }
 
+    /** Empty if the command has run. */
+    static List<byte[]> readNeededKeys(ByteReader result) {
+        return result.readList(ByteReader::readBytes);
+    }
+
     /** Starts the result of a command that has run. */
     static ByteWriter startResult() {
         return new ByteWriter().writeByteArrays(List.of());
@@ -53,7 +58,7 @@ final class Submission implements Callback<byte[]> {
     @Override
     public void onSuccess(byte[] result) {
         ByteReader reader = new ByteReader(result);
-        List<byte[]> neededKeys = reader.readList(ByteReader::readBytes);
+        List<byte[]> neededKeys = readNeededKeys(reader);
         if (neededKeys.isEmpty()) {
             callback.onSuccess(reader);
         } else if (++attemptCount > MAX_ATTEMPT_COUNT) {

@@ -13,6 +13,7 @@ import io.rondo.cql.testing.CheckedDatabase;
 import io.rondo.cql.testing.TestSession;
 import io.rondo.cql.type.Values;
 import io.rondo.cql.where.TokenRange;
+import io.rondo.protocol.api.Callback;
 import io.rondo.protocol.api.Command;
 import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.ring.FeatureLevel;
@@ -50,6 +51,26 @@ class IndexTest {
         assertThat(database.getCommands()).hasSize(1);
         assertThat(session.run(OWNERS + 7)).containsExactly("2");
         assertThat(countEntries()).isEqualTo(2);
+    }
+
+    @Test
+    void resultThatAsksForKeysIsProvisional() {
+        session.run("INSERT INTO players (id, guild) VALUES (1, 5) USING REQUEST_ID " + session.createRequestId());
+        Command command = database.getCommands().getLast();
+        database.submit(command, new Callback<>() {
+            @Override
+            public void onSuccess(byte[] result) {
+                assertThat(command.isProvisional(result)).isFalse();
+            }
+
+            @Override
+            public void onFailure(Failure failure) {
+                throw new AssertionError(failure);
+            }
+        });
+
+        assertThat(command.isProvisional(Submission.encodeNeededKeys(List.of(new byte[9]))))
+                .isTrue();
     }
 
     @Test

@@ -55,6 +55,11 @@ public interface Command {
         return isReadOnly();
     }
 
+    /** Whether {@code result} says only that this execution of an {@link #isIdempotent} write had no effect, although another can have. */
+    default boolean isProvisional(byte[] result) {
+        return false;
+    }
+
     /** Whether {@link #execute} never writes. Such a command can share a transaction even if its reads have limits. */
     default boolean isReadOnly() {
         return false;

@@ -120,6 +120,11 @@ final class Request implements Waiter {
     }
 
     void succeed(byte[] result) {
+        if (mayHaveRun && command.isProvisional(result)) {
+            // The submitter would try again, and take a failure of that attempt for a definite one.
+            fail(Failure.TIMEOUT);
+            return;
+        }
         markAnswered();
         callback.onSuccess(result);
     }

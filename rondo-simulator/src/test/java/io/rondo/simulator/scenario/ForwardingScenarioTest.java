@@ -11,6 +11,7 @@ import io.rondo.protocol.Settings;
 import io.rondo.protocol.api.Callback;
 import io.rondo.protocol.api.Command;
 import io.rondo.protocol.api.Failure;
+import io.rondo.protocol.api.Workspace;
 import io.rondo.protocol.host.Event;
 import io.rondo.protocol.message.CommandResults;
 import io.rondo.protocol.message.ForwardedCommands;
@@ -19,6 +20,7 @@ import io.rondo.protocol.message.Vote;
 import io.rondo.protocol.ring.NodeSet;
 import io.rondo.protocol.ring.Ranges;
 import io.rondo.protocol.ring.Topology;
+import io.rondo.protocol.row.Span;
 import io.rondo.simulator.core.SeededRandom;
 import io.rondo.simulator.workload.Operation;
 import io.rondo.simulator.workload.Statement;
@@ -26,6 +28,7 @@ import io.rondo.simulator.workload.TestCommand;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -188,6 +191,67 @@ class ForwardingScenarioTest {
         scenario.runFor(300 * MILLISECOND);
         assertThat(isSuccessful).isTrue();
         assertThat(scenario.getEventCount(Event.COMMAND_FORWARDED)).isGreaterThan(5);
+    }
+
+    /** The submitter would repeat the command, and report a failure of that attempt as definite, although the first can still apply. */
+    @Test
+    void provisionalResultOfASecondExecutionIsATimeout() {
+        submitWrites(7).forEach(scenario::awaitSuccess);
+        Command command = new ProvisionalCommand(new TestCommand(
+                0,
+                List.of(
+                        new Statement(Statement.Kind.GET, TOKEN_A, 1, 0),
+                        new Statement(Statement.Kind.GET, TOKEN_B, 1, 0)),
+                false));
+        scenario.crash(PREFERRED_NODE_ID);
+        CompletableFuture<byte[]> result = new CompletableFuture<>();
+        scenario.getLoop(7)
+                .execute(engine -> engine.submit(command, new Callback<>() {
+                    @Override
+                    public void onSuccess(byte[] value) {
+                        result.complete(value);
+                    }
+
+                    @Override
+                    public void onFailure(Failure failure) {
+                        result.completeExceptionally(new IllegalStateException(failure.name()));
+                    }
+                }));
+
+        scenario.runFor(300 * MILLISECOND);
+        assertThat(result.exceptionNow()).hasMessage(Failure.TIMEOUT.name());
+    }
+
+    private record ProvisionalCommand(Command read) implements Command {
+        @Override
+        public long[] getTokens() {
+            return read.getTokens();
+        }
+
+        @Override
+        public List<Span> getReads() {
+            return read.getReads();
+        }
+
+        @Override
+        public byte[] execute(Workspace workspace, long timestampMicros) {
+            return read.execute(workspace, timestampMicros);
+        }
+
+        @Override
+        public byte[] encode() {
+            return read.encode();
+        }
+
+        @Override
+        public boolean isReadOnly() {
+            return true;
+        }
+
+        @Override
+        public boolean isProvisional(byte[] result) {
+            return true;
+        }
     }
 
     @Test
