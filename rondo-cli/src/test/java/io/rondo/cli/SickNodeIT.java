@@ -46,7 +46,9 @@ class SickNodeIT {
         waitUntilShedding("its disk");
         URI metrics = URI.create("http://" + cluster.getAdminAddress(3) + "/metrics");
         waitUnderLoad(() -> {
-            assertThatThrownBy(client.executeAsync(3, UPDATE, 0)::join).hasMessageContaining("UnavailableException");
+            assertThatThrownBy(client.executeAsync(3, UPDATE, 0)::join).hasMessageContaining("BootstrappingException");
+            assertThatThrownBy(client.executeAsync(3, "SELECT * FROM game.items WHERE id = ?", 0)::join)
+                    .hasMessageContaining("UnavailableException");
             assertThat(client.executeAsync(3, "SELECT * FROM system.local")
                             .join()
                             .one())

@@ -25,6 +25,7 @@ import io.rondo.protocol.row.Change;
 import io.rondo.server.client.AnnouncementDelay;
 import io.rondo.server.health.HealthMonitor;
 import io.rondo.server.loop.EventLoop;
+import io.rondo.server.peer.Connector;
 import io.rondo.server.peer.SchemaFence;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -56,6 +57,7 @@ final class DriverView implements ClusterView {
     private final Membership membership;
     private final EventLoop controlLoop;
     private final SchemaFence schemaFence;
+    private final Connector connector;
     private final io.rondo.membership.state.Node localNode;
     private final int incarnation;
     private final long startMicros;
@@ -70,6 +72,7 @@ final class DriverView implements ClusterView {
             Membership membership,
             EventLoop controlLoop,
             SchemaFence schemaFence,
+            Connector connector,
             ClusterState state,
             int localNodeId,
             int incarnation) {
@@ -77,6 +80,7 @@ final class DriverView implements ClusterView {
         this.membership = membership;
         this.controlLoop = controlLoop;
         this.schemaFence = schemaFence;
+        this.connector = connector;
         startMicros = membership.getClock().getMonotonicMicros();
         localNode = state.getNode(localNodeId);
         snapshot = new Snapshot(state, Map.of(), 1);
@@ -277,6 +281,12 @@ final class DriverView implements ClusterView {
         controlLoop.execute(() -> membership.fetchResponseStatus(origin, status::complete));
         return status.completeOnTimeout(
                 ResponseStatus.UNREACHABLE, RESPONSE_CHECK_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    @Override
+    public boolean hasExited(int nodeId) {
+        Address address = snapshot.state().findLastAddress(nodeId);
+        return address != null && connector.isRefusing(address);
     }
 
     @Override

@@ -264,7 +264,7 @@ final class RunningNode implements MembershipListener, AdministeredNode {
         updatePeers(state);
         applyPolicy(state.policy());
         handshaker.setMember(localMember);
-        driverView = new DriverView(membership, controlLoop, schemaFence, state, nodeId, incarnation);
+        driverView = new DriverView(membership, controlLoop, schemaFence, connector, state, nodeId, incarnation);
         diskGuard = new DiskGuard(
                 controlLoop, directory, peerDirectory, connector, handshaker, localMember, membership, evidence -> {
                     controlLoop.execute(() -> startEngines(localMember, evidence));

@@ -19,7 +19,7 @@ public final class Commands {
     static final int TTL_CLAMPING_RECLAIM = 13;
     static final int HORIZON = 14;
 
-    // The commands of the packages history, metadata and receipt have the tags from 20 to 23.
+    // The commands of the packages history, metadata and receipt have the tags from 20 to 24.
 
     private Commands() {}
 
@@ -29,7 +29,8 @@ public final class Commands {
         int tag = reader.readByte();
         return switch (tag) {
             case BOUNDED_WRITE -> WriteCommand.read(reader, encoded);
-            case CheckedCommand.TAG -> CheckedCommand.read(reader, encoded, Commands::decodeCheckableWrite);
+            case CheckedCommand.TAG, CheckedCommand.RELEASE_07_TAG ->
+                CheckedCommand.read(reader, encoded, Commands::decodeCheckableWrite);
             case StatementGroupCommand.TAG, StatementGroupCommand.RECEIPT_KEY_TAG ->
                 StatementGroupCommand.read(reader, tag);
             case BOUNDED -> BoundedCommand.read(reader);
@@ -43,7 +44,10 @@ public final class Commands {
     }
 
     private static CheckableWrite decodeCheckableWrite(byte[] encoded) {
-        if (encoded.length > 0 && encoded[0] != CheckedCommand.TAG && decode(encoded) instanceof WriteCommand write) {
+        if (encoded.length > 0
+                && encoded[0] != CheckedCommand.TAG
+                && encoded[0] != CheckedCommand.RELEASE_07_TAG
+                && decode(encoded) instanceof WriteCommand write) {
             return new ProgramProperties(write);
         }
         throw new IllegalArgumentException("The command inside a checked command is no write");

@@ -2,6 +2,7 @@ package io.rondo.cql.driver;
 
 import static io.rondo.cql.driver.DriverTrait.AWAITS_SCHEMA_REFRESH;
 import static io.rondo.cql.driver.DriverTrait.BINDS_FIELDS_BY_NAME;
+import static io.rondo.cql.driver.DriverTrait.COUNTS_NO_RETRY_AFTER_BOOTSTRAPPING;
 import static io.rondo.cql.driver.DriverTrait.DECODES_BY_PREPARED_COLUMNS;
 import static io.rondo.cql.driver.DriverTrait.FAILS_ON_UNAVAILABLE_PREPARE;
 import static io.rondo.cql.driver.DriverTrait.FORGETS_PREPARED_TEXT;
@@ -35,6 +36,7 @@ public enum DriverFamily {
             RENEWS_TIMESTAMP,
             RESENDS_WITH_NEW_TIMESTAMP,
             REUSES_STREAM_IDS,
+            COUNTS_NO_RETRY_AFTER_BOOTSTRAPPING,
             SKIPS_BOOTSTRAPPING_NODES,
             HAS_SHORT_TIMEOUT,
             PREFERS_IDLE_REPLICA,

@@ -28,6 +28,8 @@ public enum DriverTrait {
     RETRIES_BATCH_LOG_TIMEOUT,
     /** It sends a request to the next node after {@code IsBootstrapping}. */
     SKIPS_BOOTSTRAPPING_NODES,
+    /** Its retry policy still takes that request for a first attempt. */
+    COUNTS_NO_RETRY_AFTER_BOOTSTRAPPING,
     /** It abandons a request after 2 s, where others wait for 10 s or more. */
     HAS_SHORT_TIMEOUT,
     /** It prefers the replica with fewer requests in flight, so prompt refusals attract it. */

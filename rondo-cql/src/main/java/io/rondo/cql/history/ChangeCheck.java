@@ -7,7 +7,9 @@ import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Span;
 import io.rondo.protocol.txn.Timestamp;
 import it.unimi.dsi.fastutil.HashCommon;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Decides whether a write whose conditions hold may change its rows. */
@@ -22,6 +24,10 @@ final class ChangeCheck {
     private final CommandHistory history;
     private final @Nullable HistoryEntry duplicate;
     private final @Nullable HistoryEntry equalWrite;
+
+    /** Null if there is none, or the coordinator needs to know of none. */
+    private final @Nullable HistoryEntry unconfirmedWrite;
+
     private final int keysHash;
     private final int versionHash;
 
@@ -39,6 +45,9 @@ final class ChangeCheck {
         this.history = history;
         duplicate = history.findDuplicate(false);
         equalWrite = history.findEqualWrite(false);
+        unconfirmedWrite = equalWrite == null || (waiver.suspicions() & Suspicion.RESPONSE) == Suspicion.RESPONSE
+                ? null
+                : history.findUnconfirmedWrite(equalWrite, waiver.clearedCoordinators());
         keysHash = hashKeys(write.getCommand().getReads())
                 + (write.hasConditions() ? 0 : hashKeys(write.getDeletedSpans()));
         versionHash = hashRowVersions();
@@ -47,7 +56,7 @@ final class ChangeCheck {
     }
 
     byte[] applyUnlessSuspected(DeferredWrites writes, byte[] result) {
-        if (isOverwritten()) {
+        if (command.hasRelease07Rules() && isOverwritten()) {
             return result;
         }
         int suspicions = findSuspicions() & ~waiver.suspicions();
@@ -56,7 +65,7 @@ final class ChangeCheck {
                 return new Finding.DeletedRowsUnread().encode();
             }
             if (!isRepeatable() || writes.changesValues(timestampMicros)) {
-                return isInEffect() ? result : encodeSuspicions(suspicions);
+                return command.hasRelease07Rules() && isInEffect() ? result : encodeSuspicions(suspicions);
             }
         }
         writes.applyWrites();
@@ -71,13 +80,14 @@ final class ChangeCheck {
                     ? Suspicion.FORGOTTEN.getMaskIf(history.mayHaveForgotten(false))
                     : Suspicion.DUPLICATE.getMask();
         }
-        boolean isUnconfirmed = !waiver.clearedCoordinators().contains(equalWrite.coordinator());
         boolean hasGeneratedKey =
                 identity.hasGeneratedValue() && versionHash == 0 && history.findMark(keysHash) == null;
         boolean isOvertaken = !hasGeneratedKey && !isInOrder(equalWrite) && !isInChallengedState();
         return Suspicion.DUPLICATE.getMaskIf(duplicate != null)
-                | Suspicion.REPEATED.getMaskIf(isUnconfirmed)
-                | Suspicion.RECENTLY_REPEATED.getMaskIf(isUnconfirmed && equalWrite.isRecent(nowMicros))
+                | Suspicion.FORGOTTEN.getMaskIf(!command.hasRelease07Rules() && history.mayHaveForgotten(false))
+                | Suspicion.REPEATED.getMaskIf(unconfirmedWrite != null)
+                | Suspicion.RECENTLY_REPEATED.getMaskIf(
+                        equalWrite.equals(unconfirmedWrite) && equalWrite.isRecent(nowMicros))
                 | Suspicion.CUMULATIVE.getMaskIf(hasGeneratedKey || !write.isIdempotent())
                 | Suspicion.LATE.getMaskIf(isLate())
                 | Suspicion.OVERTAKEN.getMaskIf(isOvertaken)
@@ -97,12 +107,15 @@ final class ChangeCheck {
     }
 
     private boolean isInChallengedState() {
-        return waiver.challengedState() != Finding.NO_STATE && waiver.challengedState() == hashState();
+        HistoryPosition position = waiver.challengedPosition();
+        return waiver.challengedState() != Finding.NO_STATE
+                && waiver.challengedState() == hashState()
+                && (position == null || equalWrite == null || !position.precedes(equalWrite));
     }
 
     /**
      * Whether the client has replaced all cells of this write with one that it sent while this one was in flight. This one then
-     * takes effect just before that one, and so needs no change.
+     * takes effect just before that one, and so needs no change. It rests on hashes, so only the rules of release 0.7.0 use it.
      */
     private boolean isOverwritten() {
         return waiver.hasClockTimestamp()
@@ -142,11 +155,19 @@ final class ChangeCheck {
         return write.isIdempotent()
                 && !identity.hasGeneratedValue()
                 && (write.hasConditions() ? duplicate == null : !write.returnsRows())
-                && !(isLate() && command.startsTtl())
+                && !mayProlongTtl()
                 && !mayDeleteUnmarkedRows();
     }
 
-    /** Whether the rows are exactly as the duplicate left them. A schema change may have bound this copy to other bytes. */
+    /** Whether the write starts a TTL, and may be a copy of a request that has already returned. */
+    private boolean mayProlongTtl() {
+        return command.startsTtl()
+                && (isLate()
+                        || !(command.hasRelease07Rules()
+                                || (duplicate == null && equalWrite != null && isInOrder(equalWrite))));
+    }
+
+    /** Whether the rows are exactly as the duplicate left them. It rests on hashes, so only the rules of release 0.7.0 use it. */
     private boolean isInEffect() {
         return duplicate != null
                 && duplicate.sequence() + 1 == history.getNextSequence()
@@ -189,15 +210,28 @@ final class ChangeCheck {
     }
 
     private byte[] encodeSuspicions(int suspicions) {
-        HistoryEntry entry = Suspicion.DUPLICATE.isIn(suspicions) ? duplicate : equalWrite;
+        boolean isDuplicate = Suspicion.DUPLICATE.isIn(suspicions);
+        boolean hasLaterEqualWrite =
+                !isDuplicate && Suspicion.REPEATED.isIn(suspicions) && !Objects.equals(unconfirmedWrite, equalWrite);
+        HistoryEntry entry = isDuplicate ? duplicate : hasLaterEqualWrite ? unconfirmedWrite : equalWrite;
         return new Finding.Suspected(
                         suspicions,
                         entry,
                         entry != null && entry.sequence() + 1 == history.getNextSequence(),
                         hashState(),
                         ownMark == null ? identity.driverTimestamp() : ownMark.maxDriverTimestamp(),
-                        nowMicros)
+                        nowMicros,
+                        history.createDetails(false, hasLaterEqualWrite, hasOtherWitnesses()))
                 .encode();
+    }
+
+    private boolean hasOtherWitnesses() {
+        if (equalWrite == null || unconfirmedWrite == null) {
+            return false;
+        }
+        List<CoordinatorId> coordinators = new ArrayList<>(waiver.clearedCoordinators());
+        coordinators.add(unconfirmedWrite.coordinator());
+        return history.findUnconfirmedWrite(equalWrite, coordinators) != null;
     }
 
     private RowMark createMark() {
@@ -208,8 +242,8 @@ final class ChangeCheck {
             return createMark(history.getNextSequence(), identity.driverTimestamp(), write.hashReplacedCells());
         }
         int oldestSequence = history.getNextSequence() - WriteHistory.MAX_ENTRY_COUNT;
-        // A retry is sent after all changes before its challenge, so a write with a higher timestamp follows them too.
-        if (isInChallengedState()) {
+        // This lets a mark cover writes whose timestamps it lacks, which is wrong if two clock IDs collide.
+        if (command.hasRelease07Rules() && isInChallengedState()) {
             return createMark(oldestSequence, identity.driverTimestamp(), write.hashReplacedCells());
         }
         // A write that reads no row deletes its rows, with any change that the mark has missed.

@@ -12,7 +12,10 @@ import java.util.function.Function;
 
 /** Runs a write and adds it to the {@link WriteHistory}, unless a {@link Suspicion} stops it. Its result may be a {@link Finding}. */
 public final class CheckedCommand implements Command {
-    public static final int TAG = 22;
+    public static final int TAG = 24;
+
+    /** The command that nodes of release 0.7.0 can execute. See {@link #hasRelease07Rules}. */
+    public static final int RELEASE_07_TAG = 22;
 
     /** The head and the tail. */
     private static final int READS_PER_HISTORY = 2;
@@ -59,8 +62,8 @@ public final class CheckedCommand implements Command {
     }
 
     public static CheckedCommand create(
-            CheckableWrite write, WriteIdentity identity, Waiver waiver, List<Confirmation> confirmations) {
-        ByteWriter writer = Writers.takeScratch().writeByte(TAG);
+            int tag, CheckableWrite write, WriteIdentity identity, Waiver waiver, List<Confirmation> confirmations) {
+        ByteWriter writer = Writers.takeScratch().writeByte(tag);
         identity.write(writer);
         waiver.write(writer);
         writer.writeList(confirmations, (output, confirmation) -> confirmation.write(output));
@@ -80,6 +83,11 @@ public final class CheckedCommand implements Command {
 
     public CheckableWrite getWrite() {
         return write;
+    }
+
+    /** Whether it must execute exactly as in release 0.7.0, which trusts hashes and has no {@link TimestampHorizon}. */
+    boolean hasRelease07Rules() {
+        return encoded[0] == RELEASE_07_TAG;
     }
 
     WriteIdentity getIdentity() {
@@ -109,7 +117,9 @@ public final class CheckedCommand implements Command {
                 workspace,
                 reads.get(readIndex).start(),
                 reads.get(readIndex + 1).start(),
-                nowMicros);
+                nowMicros,
+                identity.driverTimestamp(),
+                hasRelease07Rules());
     }
 
     @Override

@@ -4,28 +4,37 @@ import io.rondo.protocol.bytes.ByteReader;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Consecutive entries of a history. They are searched and extended in their encoded form, because every write does both.
  *
  * <pre>
- * chunk  = header tag:1* entry:5* slot*                                          oldest entry first
- * header = newestMicros:8 endSequence:4 slotCount:1 entryCount:1 hasApplied:1
+ * chunk  = header tag:1* entry:5* slot* [leadMillis:6]                           oldest entry first
+ * header = newestMicros:8 endSequence:4 slotCount:1 entryCount:1 flags:1
  * slot   = coordinator:7 writeId:4 windowLength:2
  * entry  = fingerprint:26 isApplied:1 slotIndex:5 tick:8                         in bits
  * </pre>
  *
  * A tag is the lowest byte of the fingerprint. A slot merges the {@link Confirmation}s of one coordinator's entries.
+ * No entry's driver timestamp exceeds its commit time by more than the <i>lead</i>, which the chunks of release 0.7.0 lack.
  */
 final class Chunks {
     static final int MAX_ENTRY_COUNT = 26;
+    static final int MILLIS_LENGTH = 6;
 
     private static final int SEQUENCE_OFFSET = Long.BYTES;
     private static final int SLOT_COUNT_OFFSET = SEQUENCE_OFFSET + Integer.BYTES;
     private static final int ENTRY_COUNT_OFFSET = SLOT_COUNT_OFFSET + 1;
-    private static final int HAS_APPLIED_OFFSET = ENTRY_COUNT_OFFSET + 1;
-    private static final int HEADER_LENGTH = HAS_APPLIED_OFFSET + 1;
+    private static final int FLAGS_OFFSET = ENTRY_COUNT_OFFSET + 1;
+    private static final int HEADER_LENGTH = FLAGS_OFFSET + 1;
+    private static final int HAS_APPLIED_FLAG = 1;
+    private static final int HAS_LEAD_FLAG = 2;
+
+    /** Makes a stored lead positive. */
+    private static final long LEAD_BIAS = 1L << 47;
+
     private static final int ENTRY_LENGTH = 5;
     private static final int WRITE_ID_OFFSET = CoordinatorId.ENCODED_LENGTH;
     private static final int WINDOW_OFFSET = WRITE_ID_OFFSET + Integer.BYTES;
@@ -64,10 +73,34 @@ final class Chunks {
 
     /** False if the chunk has only failed conditions. */
     static boolean mayHaveAppliedEntry(byte[] bytes, int chunkOffset) {
-        return bytes[chunkOffset + HAS_APPLIED_OFFSET] != 0;
+        return (bytes[chunkOffset + FLAGS_OFFSET] & HAS_APPLIED_FLAG) != 0;
+    }
+
+    static boolean hasLead(byte[] bytes, int chunkOffset) {
+        return (bytes[chunkOffset + FLAGS_OFFSET] & HAS_LEAD_FLAG) != 0;
+    }
+
+    /** The chunk must have a lead. */
+    static long getLeadMillis(byte[] bytes, int chunkOffset) {
+        return getField(bytes, getLeadOffset(bytes, chunkOffset), MILLIS_LENGTH) - LEAD_BIAS;
+    }
+
+    /** Sets the lead of the first chunk, whose slots are followed by space for it. */
+    static void setLeadMillis(byte[] bytes, long leadMillis) {
+        bytes[FLAGS_OFFSET] |= HAS_LEAD_FLAG;
+        setField(bytes, getLeadOffset(bytes, 0), MILLIS_LENGTH, leadMillis + LEAD_BIAS);
+    }
+
+    /** An upper bound of {@link TimestampHorizon#toMillis} for the entries up to {@code commitMicros}. The chunk must have a lead. */
+    static long getMaxTimestampMillis(byte[] bytes, int chunkOffset, long commitMicros) {
+        return commitMicros / 1000 + getLeadMillis(bytes, chunkOffset);
     }
 
     static int getEndOffset(byte[] bytes, int chunkOffset) {
+        return getLeadOffset(bytes, chunkOffset) + (hasLead(bytes, chunkOffset) ? MILLIS_LENGTH : 0);
+    }
+
+    private static int getLeadOffset(byte[] bytes, int chunkOffset) {
         return getSlotOffset(bytes, chunkOffset, getSlotCount(bytes, chunkOffset));
     }
 
@@ -97,6 +130,16 @@ final class Chunks {
             }
         }
         return null;
+    }
+
+    /** The newest applied entry with {@code fingerprint} whose coordinator is not among {@code excludedCoordinators}. */
+    static @Nullable HistoryEntry findOtherEntry(
+            byte[] bytes, int chunkOffset, long fingerprint, List<CoordinatorId> excludedCoordinators) {
+        HistoryEntry entry = findEntry(bytes, chunkOffset, fingerprint, true, getEndSequence(bytes, chunkOffset));
+        while (entry != null && excludedCoordinators.contains(entry.coordinator())) {
+            entry = findEntry(bytes, chunkOffset, fingerprint, true, entry.sequence());
+        }
+        return entry;
     }
 
     /** Compares eight tags at a time. The last word can include bytes of the header. */
@@ -202,7 +245,7 @@ final class Chunks {
         target[SLOT_COUNT_OFFSET] = (byte) slotCount;
         target[ENTRY_COUNT_OFFSET] = (byte) (copiedCount + 1);
         if (copiedCount > 0) {
-            target[HAS_APPLIED_OFFSET] = source[HAS_APPLIED_OFFSET];
+            target[FLAGS_OFFSET] = source[FLAGS_OFFSET];
             System.arraycopy(source, HEADER_LENGTH + firstIndex, target, HEADER_LENGTH, copiedCount);
             System.arraycopy(
                     source,
@@ -223,7 +266,7 @@ final class Chunks {
         int index = getEntryCount(bytes, 0) - 1;
         bytes[HEADER_LENGTH + index] = (byte) fingerprint;
         if (isApplied) {
-            bytes[HAS_APPLIED_OFFSET] = 1;
+            bytes[FLAGS_OFFSET] |= HAS_APPLIED_FLAG;
         }
         setField(
                 bytes,

@@ -1,6 +1,7 @@
 package io.rondo.cql.history;
 
 import io.rondo.protocol.api.Workspace;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What the histories of its tokens know about the write of one {@link CheckedCommand}. */
@@ -31,29 +32,78 @@ final class CommandHistory {
     @Nullable
     HistoryEntry findDuplicate(boolean mustBeApplied) {
         HistoryEntry entry = history.findEntry(identity.exactFingerprint(), mustBeApplied, getNextSequence());
+        while (entry != null && !mayHaveOwnTimestamp(entry)) {
+            entry = history.findEntry(identity.exactFingerprint(), mustBeApplied, entry.sequence());
+        }
         return entry != null
                 ? entry
                 : history.findEntry(command.getWaiver().challengedFingerprint(), mustBeApplied, getNextSequence());
     }
 
+    /** False if {@code entry} has a lower timestamp than the write, so that their exact fingerprints merely collide. */
+    private boolean mayHaveOwnTimestamp(HistoryEntry entry) {
+        return command.hasRelease07Rules() || history.mayBeStampedWith(entry, 0);
+    }
+
     @Nullable
     HistoryEntry findEqualWrite(boolean mustBeApplied) {
         HistoryEntry entry = history.findEntry(identity.contentFingerprint(), mustBeApplied, getNextSequence());
-        return entry != null && identity.sentMicros() < entry.micros() + WriteHistory.RETENTION_MICROS ? entry : null;
+        return entry != null && mayHaveCopies(entry) ? entry : null;
+    }
+
+    /** Whether a copy of {@code entry} can have been sent as late as the write. */
+    private boolean mayHaveCopies(HistoryEntry entry) {
+        return identity.sentMicros() < entry.micros() + WriteHistory.RETENTION_MICROS
+                || (!command.hasRelease07Rules() && history.mayBeStampedWith(entry, WriteHistory.RECENT_MICROS));
+    }
+
+    /**
+     * The last equal write whose response neither a challenge nor one of {@code clearedCoordinators} has accounted for.
+     *
+     * @param equalWrite the last of all
+     */
+    @Nullable
+    HistoryEntry findUnconfirmedWrite(HistoryEntry equalWrite, List<CoordinatorId> clearedCoordinators) {
+        HistoryEntry entry = equalWrite;
+        if (clearedCoordinators.contains(equalWrite.coordinator())) {
+            // Another thread's equal write may follow the one whose response was lost.
+            entry = !command.hasRelease07Rules() && command.getConfirmation(0).isPresent()
+                    ? history.findOtherEntry(identity.contentFingerprint(), clearedCoordinators)
+                    : null;
+        }
+        HistoryPosition position = command.getWaiver().challengedPosition();
+        return entry != null && mayHaveCopies(entry) && (position == null || position.precedes(entry)) ? entry : null;
     }
 
     /** Whether the write may be a copy of one whose entry has been dropped. */
     boolean mayHaveForgotten(boolean mustBeApplied) {
+        HistoryPosition position = command.getWaiver().challengedPosition();
         for (int index = 0; index < command.getHistoryCount(); index++) {
             WriteHistory candidate = getHistory(index);
             long forgottenMicros = candidate.getForgottenMicros(mustBeApplied);
-            if ((forgottenMicros != 0 && identity.sentMicros() <= forgottenMicros + getMaxCopyDelayMicros())
+            if (position != null && forgottenMicros < position.micros()) {
+                continue;
+            }
+            if ((!command.hasRelease07Rules() && candidate.isBelowHorizon(mustBeApplied))
+                    || (forgottenMicros != 0 && identity.sentMicros() <= forgottenMicros + getMaxCopyDelayMicros())
                     || (command.getConfirmation(index).isPresent()
                             && candidate.mayBeResent(identity.contentFingerprint()))) {
                 return true;
             }
         }
         return false;
+    }
+
+    /** Null under the rules of release 0.7.0. */
+    Finding.@Nullable Details createDetails(
+            boolean mustBeApplied, boolean hasLaterEqualWrite, boolean hasOtherWitnesses) {
+        return command.hasRelease07Rules()
+                ? null
+                : new Finding.Details(
+                        getNextSequence(),
+                        history.getForgottenMicros(mustBeApplied),
+                        hasLaterEqualWrite,
+                        hasOtherWitnesses);
     }
 
     /** A speculative copy can be sent after the first one has committed. That matters only if it is then delayed for long. */
@@ -85,13 +135,20 @@ final class CommandHistory {
                 : Suspicion.DUPLICATE.getMask();
         if ((suspicions & ~command.getWaiver().suspicions()) != Suspicion.NONE) {
             return new Finding.Suspected(
-                            suspicions, duplicate, true, Finding.NO_STATE, identity.driverTimestamp(), nowMicros)
+                            suspicions,
+                            duplicate,
+                            true,
+                            Finding.NO_STATE,
+                            identity.driverTimestamp(),
+                            nowMicros,
+                            createDetails(true, false, false))
                     .encode();
         }
         // The equal losers of a contended condition share one entry.
         boolean hasExactFingerprint = identity.exactFingerprint() != WriteIdentity.NO_FINGERPRINT;
-        if (!history.hasRecentEntry(
-                hasExactFingerprint ? identity.exactFingerprint() : identity.contentFingerprint())) {
+        HistoryEntry shared = history.findRecentEntry(
+                hasExactFingerprint ? identity.exactFingerprint() : identity.contentFingerprint());
+        if (shared == null || (hasExactFingerprint && !mayHaveOwnTimestamp(shared))) {
             addWrite(null, false);
         }
         if (winner == null) {

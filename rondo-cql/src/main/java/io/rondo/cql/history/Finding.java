@@ -23,10 +23,11 @@ public sealed interface Finding {
      * The write has not run.
      *
      * @param suspicions the mask of those that were not waived
-     * @param entry the last equal write, or null for {@link Suspicion#FORGOTTEN}
+     * @param entry an equal write, or null if the only suspicion is {@link Suspicion#FORGOTTEN}
      * @param isEntryLast whether the history has no entry after that one
      * @param state a hash of the rows and of {@code entry}
      * @param maxDriverTimestamp the highest one with which the clock of the write has changed its rows, or that of the write
+     * @param details null under the rules of release 0.7.0
      */
     record Suspected(
             int suspicions,
@@ -34,8 +35,32 @@ public sealed interface Finding {
             boolean isEntryLast,
             int state,
             long maxDriverTimestamp,
-            long commitMicros)
-            implements Finding {}
+            long commitMicros,
+            @Nullable Details details)
+            implements Finding {
+        public HistoryPosition getPosition() {
+            return new HistoryPosition(
+                    details != null ? details.nextSequence : entry != null ? entry.sequence() + 1 : 0, commitMicros);
+        }
+
+        /** An upper bound of the commit times of the dropped entries. */
+        public long getForgottenMicros() {
+            return details != null ? details.forgottenMicros : commitMicros;
+        }
+
+        /** Whether the history has a later equal write than {@link #entry}. */
+        public boolean hasLaterEqualWrite() {
+            return details != null && details.hasLaterEqualWrite;
+        }
+
+        /** Whether {@link Suspicion#REPEATED} remains after the witness of {@link #entry} has been cleared. */
+        public boolean hasOtherWitnesses() {
+            return details != null && details.hasOtherWitnesses;
+        }
+    }
+
+    /** The values behind the methods of {@link Suspected}. */
+    record Details(int nextSequence, long forgottenMicros, boolean hasLaterEqualWrite, boolean hasOtherWitnesses) {}
 
     /** The write has not run, because the check needs {@link Waiver#readsDeletedRows}. */
     record DeletedRowsUnread() implements Finding {}
@@ -58,7 +83,14 @@ public sealed interface Finding {
                         reader.readBoolean(),
                         reader.readInt(),
                         reader.readLong(),
-                        reader.readLong());
+                        reader.readLong(),
+                        reader.getRemaining() == 0
+                                ? null
+                                : new Details(
+                                        reader.readInt(),
+                                        reader.readLong(),
+                                        reader.readBoolean(),
+                                        reader.readBoolean()));
             case 3 -> new DeletedRowsUnread();
             default -> null;
         };
@@ -75,7 +107,7 @@ public sealed interface Finding {
                         .writeLong(failed.commitMicros)
                         .writeBytes(failed.result);
             }
-            case Suspected suspected ->
+            case Suspected suspected -> {
                 writer.writeByte(FIRST_TAG + 2)
                         .writeVarint(suspected.suspicions)
                         .writeNullable(suspected.entry, (output, entry) -> entry.write(output))
@@ -83,6 +115,13 @@ public sealed interface Finding {
                         .writeInt(suspected.state)
                         .writeLong(suspected.maxDriverTimestamp)
                         .writeLong(suspected.commitMicros);
+                if (suspected.details != null) {
+                    writer.writeInt(suspected.details.nextSequence)
+                            .writeLong(suspected.details.forgottenMicros)
+                            .writeBoolean(suspected.details.hasLaterEqualWrite)
+                            .writeBoolean(suspected.details.hasOtherWitnesses);
+                }
+            }
             case DeletedRowsUnread _ -> writer.writeByte(FIRST_TAG + 3);
         }
         return Writers.releaseToArray(writer);

@@ -4,7 +4,7 @@ package io.rondo.cql.history;
 public enum Suspicion {
     /** An equal write with the same driver timestamp has run. */
     DUPLICATE,
-    /** The history no longer covers the time at which the write was sent. */
+    /** The history has dropped an entry of which the write may be a copy. */
     FORGOTTEN,
     /** An equal write has run through a coordinator that is not among {@link Waiver#clearedCoordinators}. */
     REPEATED,
@@ -23,6 +23,9 @@ public enum Suspicion {
 
     public static final int NONE = 0;
     public static final int ALL = (1 << values().length) - 1;
+
+    /** A witness resolves these. */
+    public static final int RESPONSE = REPEATED.getMask() | RECENTLY_REPEATED.getMask();
 
     public int getMask() {
         return 1 << ordinal();

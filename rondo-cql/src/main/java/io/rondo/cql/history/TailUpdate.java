@@ -7,7 +7,8 @@ import java.nio.ByteBuffer;
 
 /**
  * Computes the next tail of a {@link WriteHistory}. It decides which chunks are dropped, and keeps enough of them to suspect every copy
- * of their writes: the time up to which a copy can have been sent, or else their fingerprints in the {@link ResendFilters}.
+ * of their writes: the {@link TimestampHorizon}, and the time up to which a copy with a higher timestamp can have been sent, or else their
+ * fingerprints in the {@link ResendFilters}.
  */
 final class TailUpdate {
     static final int FILTERS_OFFSET = Long.BYTES;
@@ -25,6 +26,7 @@ final class TailUpdate {
 
     private final byte[] tail;
     private final long nowMicros;
+    private final TimestampHorizon horizon;
     private final int[] chunkOffsets = new int[MAX_CHUNK_COUNT + 1];
     private int chunkCount;
     private long droppedChunkMask;
@@ -33,7 +35,9 @@ final class TailUpdate {
     private long forgottenMicros;
     private long forgottenAppliedMicros;
 
-    TailUpdate(byte[] tail, long nowMicros) {
+    /** @param horizon is raised for each dropped chunk */
+    TailUpdate(byte[] tail, long nowMicros, TimestampHorizon horizon) {
+        this.horizon = horizon;
         this.tail = tail;
         this.nowMicros = nowMicros;
         filters = ResendFilters.copyValidFilters(tail, FILTERS_OFFSET, nowMicros);
@@ -83,8 +87,14 @@ final class TailUpdate {
         droppedChunkMask |= 1L << index;
         droppedLength += chunkOffsets[index + 1] - chunkOffsets[index];
         forgottenMicros = Math.max(forgottenMicros, lastCopyMicros);
-        if (Chunks.mayHaveAppliedEntry(tail, chunkOffsets[index])) {
+        boolean hasApplied = Chunks.mayHaveAppliedEntry(tail, chunkOffsets[index]);
+        if (hasApplied) {
             forgottenAppliedMicros = Math.max(forgottenAppliedMicros, lastCopyMicros);
+        }
+        if (Chunks.hasLead(tail, chunkOffsets[index])) {
+            horizon.raise(
+                    WriteHistory.getLastCopyMillis(tail, chunkOffsets[index], getNewestMicros(index), nowMicros),
+                    hasApplied);
         }
     }
 

@@ -6,6 +6,7 @@ import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Row;
 import io.rondo.protocol.row.Write;
 import io.rondo.protocol.txn.Timestamp;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -14,9 +15,11 @@ import org.jspecify.annotations.Nullable;
  * small <i>head</i>, and a full chunk moves from there to the <i>tail</i>.
  *
  * <pre>
- * head = chunk forgottenMillis:6 forgottenAppliedMillis:6 markCount:1 mark* padding
+ * head = chunk forgottenMillis:6 forgottenAppliedMillis:6 [horizon] markCount:1 mark* padding
  * tail = updateMicros:8 filters chunk*                      newest chunk first
  * </pre>
+ *
+ * The head has a {@link TimestampHorizon} if its chunk has a lead. Both stay once a command of release 0.8.0 has added them.
  */
 public final class WriteHistory {
     /** A write that takes longer from its driver to its commit is late. */
@@ -34,10 +37,13 @@ public final class WriteHistory {
     static final int MAX_ENTRY_COUNT = (TailUpdate.MAX_CHUNK_COUNT + 1) * Chunks.MAX_ENTRY_COUNT;
 
     private static final int MAX_MARK_COUNT = 8;
-    private static final int MILLIS_LENGTH = 6;
+    private static final int MILLIS_LENGTH = Chunks.MILLIS_LENGTH;
 
     /** From the end of the chunk. */
-    private static final int MARKS_OFFSET = 2 * MILLIS_LENGTH + 1;
+    private static final int HORIZON_OFFSET = 2 * MILLIS_LENGTH;
+
+    /** From the end of the chunk, if there is no horizon. */
+    private static final int MARKS_OFFSET = HORIZON_OFFSET + 1;
 
     /** The row cache copies all rows of the token when a value outgrows its block, so a head grows in steps. */
     private static final int PADDING_LENGTH = 84;
@@ -49,12 +55,22 @@ public final class WriteHistory {
     private final byte[] headKey;
     private final byte[] tailKey;
     private final long nowMicros;
+    private final long timestampMillis;
+    private final boolean storesTimestamps;
+    private final TimestampHorizon horizon = new TimestampHorizon();
     private byte[] head;
     private byte[] tail;
     private long forgottenMicros;
     private long forgottenAppliedMicros;
 
-    WriteHistory(Workspace workspace, byte[] headKey, byte[] tailKey, long nowMicros) {
+    /** @param driverTimestamp that of the executing write */
+    WriteHistory(
+            Workspace workspace,
+            byte[] headKey,
+            byte[] tailKey,
+            long nowMicros,
+            long driverTimestamp,
+            boolean hasRelease07Rules) {
         this.workspace = workspace;
         this.headKey = headKey;
         this.tailKey = tailKey;
@@ -64,6 +80,23 @@ public final class WriteHistory {
         int offset = Chunks.getEndOffset(head, 0);
         forgottenMicros = 1000 * Chunks.getField(head, offset, MILLIS_LENGTH);
         forgottenAppliedMicros = 1000 * Chunks.getField(head, offset + MILLIS_LENGTH, MILLIS_LENGTH);
+        timestampMillis = TimestampHorizon.toMillis(driverTimestamp);
+        storesTimestamps = !hasRelease07Rules || Chunks.hasLead(head, 0);
+        if (Chunks.hasLead(head, 0)) {
+            horizon.read(head, offset + HORIZON_OFFSET);
+            if (nowMicros / MAX_IDLE_MICROS != Chunks.getNewestMicros(head, 0) / MAX_IDLE_MICROS) {
+                horizon.startHour(timestampMillis);
+            }
+        }
+    }
+
+    /**
+     * What the horizon must cover when the entries of a chunk up to {@code commitMicros} are dropped. For those past their retention, that
+     * includes the higher timestamps of the copies that the Java driver sends before its timeout.
+     */
+    static long getLastCopyMillis(byte[] bytes, int chunkOffset, long commitMicros, long nowMicros) {
+        return Chunks.getMaxTimestampMillis(
+                bytes, chunkOffset, commitMicros + (nowMicros - commitMicros > RETENTION_MICROS ? RECENT_MICROS : 0));
     }
 
     /** Whether {@code row} belongs to a history or is a receipt of release 0.6.0, and the sweep may delete it. Both start with their time. */
@@ -103,15 +136,36 @@ public final class WriteHistory {
         return mustBeApplied ? forgottenAppliedMicros : forgottenMicros;
     }
 
+    /** See {@link TimestampHorizon#covers}, for the executing write. */
+    boolean isBelowHorizon(boolean mustBeApplied) {
+        return horizon.covers(timestampMillis, mustBeApplied);
+    }
+
+    /** Whether the executing write may have been stamped up to {@code marginMicros} after {@code entry}, or earlier. */
+    boolean mayBeStampedWith(HistoryEntry entry, long marginMicros) {
+        byte[] bytes = head;
+        int offset = 0;
+        for (int nextOffset = TailUpdate.getFirstChunkOffset(tail);
+                Chunks.getEndSequence(bytes, offset) - entry.sequence() > Chunks.getEntryCount(bytes, offset);
+                nextOffset = Chunks.getEndOffset(tail, nextOffset)) {
+            bytes = tail;
+            offset = nextOffset;
+        }
+        return !Chunks.hasLead(bytes, offset)
+                || timestampMillis <= Chunks.getMaxTimestampMillis(bytes, offset, entry.micros() + marginMicros)
+                || isBelowHorizon(false);
+    }
+
     /** Whether a write with {@code fingerprint} may have lost its entry before its response was known to have arrived. */
     boolean mayBeResent(long fingerprint) {
         return ResendFilters.mayContain(tail, TailUpdate.FILTERS_OFFSET, fingerprint, nowMicros);
     }
 
-    /** Whether one of the last few entries has {@code fingerprint}, and is recent. */
-    boolean hasRecentEntry(long fingerprint) {
+    /** One of the last few entries that has {@code fingerprint}, and is recent. */
+    @Nullable
+    HistoryEntry findRecentEntry(long fingerprint) {
         HistoryEntry entry = Chunks.findEntry(head, 0, fingerprint, false, getNextSequence());
-        return entry != null && entry.isRecent(nowMicros);
+        return entry != null && entry.isRecent(nowMicros) ? entry : null;
     }
 
     /** The newest entry before {@code endSequence} with {@code fingerprint}, among the applied ones if {@code mustBeApplied}. */
@@ -125,6 +179,18 @@ public final class WriteHistory {
                 entry == null && offset < tail.length;
                 offset = Chunks.getEndOffset(tail, offset)) {
             entry = Chunks.findEntry(tail, offset, fingerprint, mustBeApplied, endSequence);
+        }
+        return entry;
+    }
+
+    /** See {@link Chunks#findOtherEntry}. */
+    @Nullable
+    HistoryEntry findOtherEntry(long fingerprint, List<CoordinatorId> excludedCoordinators) {
+        HistoryEntry entry = Chunks.findOtherEntry(head, 0, fingerprint, excludedCoordinators);
+        for (int offset = TailUpdate.getFirstChunkOffset(tail);
+                entry == null && offset < tail.length;
+                offset = Chunks.getEndOffset(tail, offset)) {
+            entry = Chunks.findOtherEntry(tail, offset, fingerprint, excludedCoordinators);
         }
         return entry;
     }
@@ -153,7 +219,7 @@ public final class WriteHistory {
     }
 
     void addOverdueFingerprints(long[] fingerprints) {
-        TailUpdate update = new TailUpdate(tail, nowMicros);
+        TailUpdate update = new TailUpdate(tail, nowMicros, horizon);
         for (long fingerprint : fingerprints) {
             update.addToFilter(fingerprint);
         }
@@ -169,11 +235,15 @@ public final class WriteHistory {
             long micros = Chunks.getEntryMicros(head, 0, droppedCount++);
             raiseForgottenMicros(micros, micros);
         }
+        int expiredCount = droppedCount;
         boolean wasIdle = droppedCount == entryCount;
-        if (entryCount - droppedCount == Chunks.MAX_ENTRY_COUNT) {
+        boolean addsLead = storesTimestamps && !Chunks.hasLead(head, 0);
+        if (entryCount - droppedCount == Chunks.MAX_ENTRY_COUNT || (addsLead && !wasIdle)) {
             moveChunkToTail();
             droppedCount = entryCount;
         }
+        long leadMillis =
+                Chunks.hasLead(head, 0) ? updateLead(expiredCount, droppedCount == entryCount) : getOwnLeadMillis();
         int slotIndex = Chunks.findSlotIndex(head, droppedCount, coordinator);
         int slotCount = Math.max(slotIndex + 1, droppedCount == entryCount ? 0 : Chunks.getSlotCount(head, 0));
         int chunkLength = Chunks.computeLength(entryCount - droppedCount + 1, slotCount);
@@ -182,21 +252,45 @@ public final class WriteHistory {
         int markCount =
                 mark == null ? getMarkCount() : Math.min(maxMarkCount, getMarkCount() + (replacedIndex < 0 ? 1 : 0));
         int length = Math.ceilDiv(chunkLength + MARKS_OFFSET + markCount * RowMark.ENCODED_LENGTH, PADDING_LENGTH)
-                * PADDING_LENGTH;
+                        * PADDING_LENGTH
+                + (storesTimestamps ? MILLIS_LENGTH + TimestampHorizon.ENCODED_LENGTH : 0);
 
         byte[] newHead = new byte[wasIdle ? length : Math.max(length, head.length)];
         Chunks.copyExtended(head, droppedCount, newHead, slotCount, nowMicros);
         Chunks.setNewestEntry(newHead, fingerprint, slotIndex, mark != null);
         Chunks.updateSlot(newHead, slotIndex, coordinator, confirmation);
-        Chunks.setField(newHead, chunkLength, MILLIS_LENGTH, Math.ceilDiv(forgottenMicros, 1000));
-        Chunks.setField(
-                newHead, chunkLength + MILLIS_LENGTH, MILLIS_LENGTH, Math.ceilDiv(forgottenAppliedMicros, 1000));
-        writeMarks(newHead, chunkLength + MARKS_OFFSET, markCount, mark, replacedIndex);
+        if (storesTimestamps) {
+            Chunks.setLeadMillis(newHead, leadMillis);
+            horizon.write(newHead, Chunks.getEndOffset(newHead, 0) + HORIZON_OFFSET);
+        }
+        int offset = Chunks.getEndOffset(newHead, 0);
+        Chunks.setField(newHead, offset, MILLIS_LENGTH, Math.ceilDiv(forgottenMicros, 1000));
+        Chunks.setField(newHead, offset + MILLIS_LENGTH, MILLIS_LENGTH, Math.ceilDiv(forgottenAppliedMicros, 1000));
+        writeMarks(newHead, getMarksOffset(newHead), markCount, mark, replacedIndex);
         head = newHead;
     }
 
+    /** Raises the horizon for the first {@code expiredCount} entries of the head, and returns the lead of the next head. */
+    private long updateLead(int expiredCount, boolean startsChunk) {
+        if (expiredCount > 0) {
+            long millis = getLastCopyMillis(head, 0, Chunks.getEntryMicros(head, 0, expiredCount - 1), nowMicros);
+            horizon.raise(millis, true);
+            // A head that is never full or idle would keep the lead of one fast clock for good, so the horizon takes it
+            // over.
+            if (millis >= timestampMillis) {
+                horizon.raise(Chunks.getMaxTimestampMillis(head, 0, Chunks.getNewestMicros(head, 0)), true);
+                return getOwnLeadMillis();
+            }
+        }
+        return startsChunk ? getOwnLeadMillis() : Math.max(getOwnLeadMillis(), Chunks.getLeadMillis(head, 0));
+    }
+
+    private long getOwnLeadMillis() {
+        return timestampMillis - nowMicros / 1000;
+    }
+
     private void moveChunkToTail() {
-        TailUpdate update = new TailUpdate(tail, nowMicros);
+        TailUpdate update = new TailUpdate(tail, nowMicros, horizon);
         update.dropChunks();
         raiseForgottenMicros(update.getForgottenMicros(false), update.getForgottenMicros(true));
         storeTail(update.encodeTail(head, Chunks.getEndOffset(head, 0)));
@@ -246,6 +340,12 @@ public final class WriteHistory {
     }
 
     private int getMarkOffset(int index) {
-        return Chunks.getEndOffset(head, 0) + MARKS_OFFSET + index * RowMark.ENCODED_LENGTH;
+        return getMarksOffset(head) + index * RowMark.ENCODED_LENGTH;
+    }
+
+    private static int getMarksOffset(byte[] headRow) {
+        return Chunks.getEndOffset(headRow, 0)
+                + MARKS_OFFSET
+                + (Chunks.hasLead(headRow, 0) ? TimestampHorizon.ENCODED_LENGTH : 0);
     }
 }

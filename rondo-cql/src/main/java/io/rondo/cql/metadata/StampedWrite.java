@@ -3,7 +3,6 @@ package io.rondo.cql.metadata;
 import io.rondo.cql.bytes.Digest;
 import io.rondo.cql.driver.Driver;
 import io.rondo.cql.driver.DriverTrait;
-import io.rondo.cql.history.Finding;
 import io.rondo.cql.metadata.WriteStamp.Renewal;
 import io.rondo.cql.plan.Execution;
 import io.rondo.cql.resend.ClientRequest;
@@ -107,10 +106,10 @@ public final class StampedWrite {
                 && frame.isStalled()
                 && Refusal.readDelayMicros(result) > WriteStamp.MAX_REORDERING_MICROS) {
             frame.refuse("it was delayed, and an equal one has run");
-        } else if (!frame.tryChallengeWithUnprepared(Finding.NO_STATE)) {
+        } else if (!frame.tryChallengeWithUnprepared()) {
             // Even a frame that matches an earlier challenge can be a first attempt, if the driver has abandoned that
             // one.
-            frame.challengeFirstAttempt(null);
+            frame.challengeFirstAttempt();
         }
         return true;
     }

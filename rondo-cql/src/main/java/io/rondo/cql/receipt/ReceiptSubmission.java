@@ -1,7 +1,6 @@
 package io.rondo.cql.receipt;
 
 import io.rondo.cql.driver.DriverTrait;
-import io.rondo.cql.history.Finding;
 import io.rondo.cql.history.Volatility;
 import io.rondo.cql.metadata.Refusal;
 import io.rondo.cql.metadata.StampedWrite;
@@ -94,7 +93,7 @@ final class ReceiptSubmission implements Callback<byte[]> {
                 && frame.has(DriverTrait.REUSES_STREAM_IDS)
                 && frame.getChallengeCount() == 0
                 && !frame.getChannel().hasFrameAfter(startMicros)
-                && frame.tryChallengeWithUnprepared(Finding.NO_STATE);
+                && frame.tryChallengeWithUnprepared();
     }
 
     private void refuseOrRun(byte[] result) {

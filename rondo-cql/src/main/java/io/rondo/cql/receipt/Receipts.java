@@ -30,7 +30,7 @@ public final class Receipts {
             FeatureLevel level,
             Callback<byte[]> callback) {
         Command command = level.supportsRelease07()
-                ? stamped.getFrame().createRecordingCommand(write, volatility)
+                ? stamped.getFrame().createRecordingCommand(write, volatility, level)
                 : write.getCommand();
         new ReceiptSubmission(stamped, command, volatility, callback).submitCommand();
     }

@@ -8,6 +8,7 @@ import io.rondo.cql.plan.RequestMode;
 import io.rondo.cql.request.Transition.Move;
 import io.rondo.cql.request.Transition.Offload;
 import io.rondo.cql.request.Transition.Respond;
+import io.rondo.cql.resend.NodeRefusalException;
 import io.rondo.cql.schema.Schema;
 import io.rondo.cql.schema.Table;
 import io.rondo.cql.select.StatusPlan;
@@ -43,15 +44,18 @@ record ExecutionStage(
             return new SystemTableRead(request, plan, generatedTable).startRead();
         }
         if (plan instanceof StatusPlan) {
-            return environment.resolveInSchema(ExecutionStage::checkOutcomesComplete, _ -> executePlan(attempt, plan));
+            return environment.resolveInSchema(ExecutionStage::checkOutcomesComplete, _ -> executePlan(request, plan));
         }
-        return executePlan(attempt, plan);
+        return executePlan(request, plan);
     }
 
-    private Transition executePlan(Attempt attempt, Plan plan) {
+    private Transition executePlan(Request request, Plan plan) {
+        Attempt attempt = request.getAttempt();
         String impairment = environment.cluster().findImpairment();
         if (impairment != null) {
-            throw CqlException.unavailable(
+            throw NodeRefusalException.create(
+                    request.getSession().getDriver(),
+                    attempt.getPlanned().isWrite() && !request.hasRequestId(),
                     "This node sheds its clients, because " + impairment + "; nothing was applied");
         }
         attempt.markRunning();

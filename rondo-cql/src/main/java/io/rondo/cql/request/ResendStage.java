@@ -80,7 +80,7 @@ final class ResendStage implements CopyProtection, ClientRequest {
             Receipts.submitWrite(
                     getStampedWrite(() -> StampedWrite.digestStatements(this)), write, volatility, level, callback);
         } else {
-            getGuardedWrite().submit(write, volatility, callback);
+            getGuardedWrite().submit(write, volatility, level, callback);
         }
     }
 

@@ -8,6 +8,7 @@ import static io.rondo.cql.history.Suspicion.LATE_AND_OVERTAKEN;
 import static io.rondo.cql.history.Suspicion.OVERTAKEN;
 import static io.rondo.cql.history.Suspicion.RECENTLY_REPEATED;
 import static io.rondo.cql.history.Suspicion.REPEATED;
+import static io.rondo.cql.history.Suspicion.RESPONSE;
 import static io.rondo.cql.history.Suspicion.SUPERSEDED;
 
 import io.rondo.cql.driver.DriverTrait;
@@ -17,6 +18,7 @@ import io.rondo.cql.history.Confirmation;
 import io.rondo.cql.history.CoordinatorId;
 import io.rondo.cql.history.Finding;
 import io.rondo.cql.history.HistoryEntry;
+import io.rondo.cql.history.HistoryPosition;
 import io.rondo.cql.history.Suspicion;
 import io.rondo.cql.history.Waiver;
 import io.rondo.cql.history.WriteHistory;
@@ -34,16 +36,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Submits a write as a {@link CheckedCommand}, and resolves each {@link Finding}: by a witness, by a challenge, or with an error. */
 final class CheckedSubmission implements Callback<byte[]> {
-    /** A witness resolves these. */
-    private static final int RESPONSE_SUSPICIONS = REPEATED.getMask() | RECENTLY_REPEATED.getMask();
-
     /** On a busy row every retry is overtaken again, so one that arrives without delay runs after this many challenges. */
     private static final int MAX_CHALLENGE_COUNT = 4;
 
     /** The same for a retry that appears delayed, as each one does if the client's clock stands still. */
     private static final int MAX_DELAYED_CHALLENGE_COUNT = 8;
 
-    /** How often a superseded batch is submitted again, in case another equal write gives the rows its values. */
+    /** How often a write that no challenge can clear is submitted again, in case another equal write gives the rows its values. */
     private static final int MAX_RECHECK_COUNT = 8;
 
     /** A client needs about this long to abandon a write and complete the next one. */
@@ -52,6 +51,7 @@ final class CheckedSubmission implements Callback<byte[]> {
     private final GuardedWrite frame;
     private final CheckableWrite write;
     private final WriteIdentity identity;
+    private final int commandTag;
     private final List<Confirmation> confirmations;
     private final Callback<byte[]> callback;
     private int waivedSuspicions;
@@ -67,7 +67,13 @@ final class CheckedSubmission implements Callback<byte[]> {
     /** Whether the application has sent equal writes at once. Some response is then always pending, so no witness is asked. */
     private boolean isSentConcurrently;
 
-    CheckedSubmission(GuardedWrite frame, CheckableWrite write, WriteIdentity identity, Callback<byte[]> callback) {
+    CheckedSubmission(
+            GuardedWrite frame,
+            CheckableWrite write,
+            WriteIdentity identity,
+            int commandTag,
+            Callback<byte[]> callback) {
+        this.commandTag = commandTag;
         this.frame = frame;
         this.write = write;
         this.identity = identity;
@@ -86,7 +92,11 @@ final class CheckedSubmission implements Callback<byte[]> {
         }
         waivedSuspicions = getInitialWaivers();
         readsDeletedRows = hint != null || frame.retry != null;
-        if (hint == null || !frame.needsResponseCheck()) {
+        if (hint == null
+                || hint.isCumulative()
+                || isSentConcurrently
+                || frame.retry != null
+                || hint.witnesses().stream().anyMatch(frame.guard::hasExited)) {
             submitCommand();
         } else {
             resolveHint(hint);
@@ -110,7 +120,7 @@ final class CheckedSubmission implements Callback<byte[]> {
         int waivers = REPEATED.getMaskIf(!frame.mayBeRenewedResend())
                 | SUPERSEDED.getMaskIf(!mayBeAbandonedBatch() || isSentConcurrently);
         if (isGuardedByCondition()) {
-            waivers |= RESPONSE_SUSPICIONS;
+            waivers |= RESPONSE;
         }
         if (isSentConcurrently) {
             waivers |= RECENTLY_REPEATED.getMask() | CUMULATIVE.getMask();
@@ -118,7 +128,7 @@ final class CheckedSubmission implements Callback<byte[]> {
         if (frame.isRetriedIfAbandoned()) {
             waivers |= CUMULATIVE.getMask() | LATE.getMask() | OVERTAKEN.getMask();
         }
-        if (frame.driverTimestamp == frame.channel.refusedTimestamp) {
+        if (frame.repeatsRefusedWrite()) {
             waivers |= DUPLICATE.getMask() | FORGOTTEN.getMask() | LATE_AND_OVERTAKEN.getMask() | SUPERSEDED.getMask();
         }
         Retry retry = frame.retry;
@@ -128,12 +138,24 @@ final class CheckedSubmission implements Callback<byte[]> {
         boolean isLastAttempt = retry.challengeCount()
                 >= (frame.getAgeMicros() <= MAX_PROMPT_MICROS ? MAX_CHALLENGE_COUNT : MAX_DELAYED_CHALLENGE_COUNT);
         ignoresTransitDelay = isLastAttempt;
+        // The position of the challenge otherwise limits these suspicions to the entries that have followed it.
+        boolean ignoresLaterEntries = findChallengedPosition() == null || isSentConcurrently;
+        boolean checksResponses =
+                frame.has(DriverTrait.RESENDS_WITH_NEW_TIMESTAMP) && !(frame.mayFollowTimeout() && ignoresLaterEntries);
         return waivers
-                | (frame.needsResponseCheck() ? Suspicion.NONE : RESPONSE_SUSPICIONS)
-                | FORGOTTEN.getMask()
-                | DUPLICATE.getMaskIf(write.updatesCounter() && retry.wasDuplicate())
+                | (checksResponses ? Suspicion.NONE : RESPONSE)
+                | FORGOTTEN.getMaskIf(findChallengedPosition() == null)
+                | DUPLICATE.getMaskIf(
+                        write.updatesCounter() && retry.challenge().isDuplicate())
                 | (retry.isPlausible() ? CUMULATIVE.getMask() | LATE.getMask() : Suspicion.NONE)
-                | OVERTAKEN.getMaskIf(isLastAttempt || (retry.isPlausible() && !canChallengeAgain()));
+                | OVERTAKEN.getMaskIf(isLastAttempt);
+    }
+
+    /** Null if the write is no retry, or the command cannot carry the position. */
+    private @Nullable HistoryPosition findChallengedPosition() {
+        return frame.retry == null || commandTag == CheckedCommand.RELEASE_07_TAG
+                ? null
+                : frame.retry.challenge().position();
     }
 
     /** Whether the write is a batch that may be speculative, and that its driver would retry even if it has abandoned it. */
@@ -142,10 +164,6 @@ final class CheckedSubmission implements Callback<byte[]> {
                 && frame.request.isBatch()
                 && !write.hasConditions()
                 && write.isIdempotent();
-    }
-
-    private boolean canChallengeAgain() {
-        return frame.request.isPrepared() || frame.has(DriverTrait.RETRIES_ONLY_UNPREPARED);
     }
 
     /** Such a write has an effect again only after another one has restored its condition. */
@@ -158,13 +176,14 @@ final class CheckedSubmission implements Callback<byte[]> {
         Waiver waiver = new Waiver(
                 waivedSuspicions,
                 clearedCoordinators,
-                frame.retry == null ? Finding.NO_STATE : frame.retry.challengedState(),
+                frame.retry == null ? Finding.NO_STATE : frame.retry.challenge().state(),
+                findChallengedPosition(),
                 frame.getChallengedFingerprint(),
                 ignoresTransitDelay ? frame.getArrivalClusterMicros() : 0,
-                frame.hasClockTimestamp(),
+                false,
                 readsDeletedRows,
                 earlyReplies != null);
-        frame.request.submit(CheckedCommand.create(write, identity, waiver, confirmations), this);
+        frame.request.submit(CheckedCommand.create(commandTag, write, identity, waiver, confirmations), this);
     }
 
     @Override
@@ -210,18 +229,15 @@ final class CheckedSubmission implements Callback<byte[]> {
         callback.onSuccess(result);
     }
 
-    /** Does what the history would demand, without the transaction that would find that out. */
+    /** Asks the witnesses that the history would name, which saves the transaction that would find them. */
     private void resolveHint(Hint hint) {
-        // A challenge can renew the timestamp by which the history would have recognized this write as a duplicate.
-        boolean mayChallenge = hint.isCumulative() && identity.exactFingerprint() == WriteIdentity.NO_FINGERPRINT;
-        int suspicions = (RESPONSE_SUSPICIONS | CUMULATIVE.getMaskIf(mayChallenge)) & ~waivedSuspicions;
-        askWitnesses(hint.witnesses(), isSentConcurrently, status -> {
+        askWitnesses(hint.witnesses(), false, status -> {
             if (status == ResponseStatus.UNREACHABLE) {
                 frame.guard.hints.removeHint(hint);
-                submitCommand();
-            } else {
-                resolveSuspicions(suspicions, null, hint.witnesses(), status);
+            } else if (!mayBeResend(status)) {
+                clearedCoordinators = hint.witnesses();
             }
+            submitCommand();
         });
     }
 
@@ -237,8 +253,9 @@ final class CheckedSubmission implements Callback<byte[]> {
             askWitnesses(witnesses, false, status -> resolveDuplicate(finding, status));
             return;
         }
-        boolean isRecent = entry.isRecent(finding.commitMicros());
-        if (isRecent && !isGuardedByCondition()) {
+        // A speculative copy follows the last equal write, unless the application sends them concurrently.
+        boolean isRecent = entry.isRecent(finding.commitMicros()) && !finding.hasLaterEqualWrite();
+        if (entry.isRecent(finding.commitMicros()) && !isGuardedByCondition()) {
             frame.guard.hints.addWitness(
                     frame.fingerprint,
                     entry.coordinator(),
@@ -246,20 +263,30 @@ final class CheckedSubmission implements Callback<byte[]> {
                     frame.getNowMicros());
         }
         // For an old entry, a witness can only save the challenge, which is not worth a timeout.
-        if (!isRecent && frame.guard.witnesses.isUnreachable(entry.coordinator())) {
+        if ((!isRecent && frame.guard.witnesses.isUnreachable(entry.coordinator())) || followsExit(finding, entry)) {
             var _ = frame.guard.witnesses.fetchStatus(witnesses, createQuery(), frame); // It may have returned.
-            resolveSuspicions(finding.suspicions(), finding, witnesses, ResponseStatus.UNREACHABLE);
+            resolveSuspicions(finding, entry, ResponseStatus.UNREACHABLE);
             return;
         }
         askWitnesses(witnesses, isSentConcurrently || !(isRecent || frame.mayBeRenewedResend()), status -> {
-            if (status == ResponseStatus.UNREACHABLE && isRecent) {
+            if (status == ResponseStatus.UNREACHABLE && isRecent && !followsExit(finding, entry)) {
                 // The driver may still wait for that write, and would then retry this one after a challenge.
                 frame.refuse("an equal write has just run through node "
                         + entry.coordinator().nodeId() + ", which does not respond");
             } else {
-                resolveSuspicions(finding.suspicions(), finding, witnesses, status);
+                resolveSuspicions(finding, entry, status);
             }
         });
+    }
+
+    /**
+     * Whether the driver waits for no response from the witness of {@code entry}, whose exit has closed its connections, and only that
+     * driver's earlier writes have followed {@code entry}.
+     */
+    private boolean followsExit(Finding.Suspected finding, HistoryEntry entry) {
+        return frame.guard.hasExited(entry.coordinator())
+                && !OVERTAKEN.isIn(finding.suspicions())
+                && !CUMULATIVE.isIn(finding.suspicions());
     }
 
     private void askWitnesses(List<CoordinatorId> witnesses, boolean isSkipped, Consumer<ResponseStatus> action) {
@@ -275,11 +302,15 @@ final class CheckedSubmission implements Callback<byte[]> {
     }
 
     private void resolveForgotten(Finding.Suspected finding) {
-        if (frame.isRetriedIfAbandoned() && frame.isStalled()) {
+        if (frame.isRetriedIfAbandoned() && frame.isStalledSince(finding.getForgottenMicros())) {
             frame.refuse("it was delayed for longer than its partition remembers the copies that a driver sends");
         } else {
-            frame.challengeFirstAttempt(finding);
+            challengeFirstAttempt(finding, false);
         }
+    }
+
+    private void challengeFirstAttempt(Finding.Suspected finding, boolean mayAwaitResponse) {
+        frame.challengeFirstAttempt(Challenge.of(finding, mayAwaitResponse), finding.maxDriverTimestamp());
     }
 
     private void resolveDuplicate(Finding.Suspected finding, ResponseStatus status) {
@@ -289,7 +320,7 @@ final class CheckedSubmission implements Callback<byte[]> {
                 write.updatesCounter() && !finding.isEntryLast() && status.isSent() && !frame.isStalled();
         // A new write can be taken for the retry of a challenged one, and then matches the copies of that one.
         if (mayBeOtherUpdate || frame.getChallengedFingerprint() != WriteIdentity.NO_FINGERPRINT) {
-            frame.challengeFirstAttempt(finding);
+            challengeFirstAttempt(finding, false);
         } else {
             frame.refuseDuplicate();
         }
@@ -298,31 +329,81 @@ final class CheckedSubmission implements Callback<byte[]> {
     /**
      * Challenges the write, or submits it with what is now known.
      *
-     * @param finding null if the suspicions come from a hint
-     * @param status the reply of {@code witnesses}
+     * @param status the reply of the witness of {@code entry}
      */
-    private void resolveSuspicions(
-            int suspicions, Finding.@Nullable Suspected finding, List<CoordinatorId> witnesses, ResponseStatus status) {
+    private void resolveSuspicions(Finding.Suspected finding, HistoryEntry entry, ResponseStatus status) {
+        int rowSuspicions = finding.suspicions() & ~RESPONSE & ~FORGOTTEN.getMask();
+        boolean mayAwaitResponse = status != ResponseStatus.RECEIVED && entry.isRecent(finding.commitMicros());
+        boolean needsResponse = frame.retry == null || REPEATED.isIn(finding.suspicions()) || !frame.mayFollowTimeout();
         if (frame.channel.isClosed) {
             frame.refuse("its connection has closed");
-        } else if (frame.needsResponseCheck() && mayBeResend(status)) {
-            frame.challengeFirstAttempt(finding);
-        } else if ((suspicions & ~RESPONSE_SUSPICIONS) == SUPERSEDED.getMask()) {
+        } else if (needsResponse && mayBeResend(status)) {
+            // Another thread's equal write has followed the challenge, or this is the resend of that write.
+            if (!(frame.mayFollowTimeout() && status == ResponseStatus.SENT && tryRecheck())) {
+                challengeFirstAttempt(finding, mayAwaitResponse);
+            }
+        } else if (REPEATED.isIn(finding.suspicions()) && finding.hasOtherWitnesses()) {
+            clearWitness(finding, entry);
+        } else if (FORGOTTEN.isIn(finding.suspicions())
+                && (rowSuspicions == Suspicion.NONE || !frame.isRetriedIfAbandoned())) {
+            resolveForgotten(finding);
+        } else if (rowSuspicions == SUPERSEDED.getMask()) {
             resolveSupersededBatch();
-        } else if ((suspicions & ~RESPONSE_SUSPICIONS) != Suspicion.NONE) {
-            if (frame.isRetriedIfAbandoned()
-                    || (ignoresTransitDelay && !frame.hasWaitedLong())
-                    || !frame.tryChallenge(finding)) {
-                submitUnlessLate(suspicions);
+        } else if (rowSuspicions == Suspicion.NONE) {
+            clearWitness(finding, entry);
+        } else if (frame.isRetriedIfAbandoned() || hasHadAllChallenges(finding, entry)) {
+            submitUnlessLate(rowSuspicions);
+        } else if (!frame.tryChallenge(Challenge.of(finding, mayAwaitResponse), finding.maxDriverTimestamp())) {
+            if (!mayBeAbandonedRetry(finding, entry)) {
+                submitUnlessLate(rowSuspicions);
+            } else if (!tryRecheck()) {
+                challengeFirstAttempt(finding, mayAwaitResponse);
             }
-        } else {
-            clearedCoordinators = Stream.concat(clearedCoordinators.stream(), witnesses.stream())
-                    .toList();
-            if (clearedCoordinators.size() > RepeatHints.MAX_WITNESS_COUNT) {
-                waivedSuspicions |= RESPONSE_SUSPICIONS;
+        }
+    }
+
+    /** The limit on challenges does not hold for a retry that its driver may have resent. */
+    private boolean hasHadAllChallenges(Finding.Suspected finding, HistoryEntry entry) {
+        return ignoresTransitDelay
+                && !frame.hasWaitedLong()
+                && !(frame.has(DriverTrait.RESENDS_WITH_NEW_TIMESTAMP) && mayBeAbandonedRetry(finding, entry));
+    }
+
+    private void clearWitness(Finding.Suspected finding, HistoryEntry entry) {
+        // That entry may be the resend of this write, which no earlier decision to ignore other writes has considered.
+        waivedSuspicions &= ~OVERTAKEN.getMaskIf(frame.has(DriverTrait.RESENDS_WITH_NEW_TIMESTAMP));
+        clearedCoordinators = Stream.concat(clearedCoordinators.stream(), Stream.of(entry.coordinator()))
+                .toList();
+        if (clearedCoordinators.size() > RepeatHints.MAX_WITNESS_COUNT) {
+            if (frame.mayBeRenewedResend() && !isGuardedByCondition()) {
+                challengeFirstAttempt(finding, false);
+                return;
             }
+            waivedSuspicions |= RESPONSE;
+        }
+        submitCommand();
+    }
+
+    /**
+     * Whether the write is a retry whose request a resend or a speculative execution may have completed since the challenge. A driver
+     * sends those to other nodes, so an equal write of this node is another request.
+     */
+    private boolean mayBeAbandonedRetry(Finding.Suspected finding, HistoryEntry entry) {
+        if (frame.retry == null || isSentConcurrently || entry.coordinator().equals(frame.guard.localId)) {
+            return false;
+        }
+        Challenge challenge = frame.retry.challenge();
+        return (challenge.position() != null && challenge.position().precedes(entry))
+                || (challenge.mayAwaitResponse() && finding.maxDriverTimestamp() > frame.driverTimestamp);
+    }
+
+    /** Submits the write again, unless that has been tried too often. It runs if it changes nothing by then. */
+    private boolean tryRecheck() {
+        boolean isAllowed = ++recheckCount <= MAX_RECHECK_COUNT;
+        if (isAllowed) {
             submitCommand();
         }
+        return isAllowed;
     }
 
     /** No driver resends a conditional write by default, so only a known fault makes one suspect. */
@@ -337,9 +418,10 @@ final class CheckedSubmission implements Callback<byte[]> {
     /** The batch is an abandoned copy, or another thread has overtaken it. Both are safe to run once they change nothing. */
     private void resolveSupersededBatch() {
         frame.record.mayBeAbandoned = true;
-        if (++recheckCount <= MAX_RECHECK_COUNT && frame.getAgeMicros() < WriteHistory.LATE_MICROS / 2) {
-            submitCommand();
-        } else if (frame.wasDelayedInTransit) {
+        if (frame.getAgeMicros() < WriteHistory.LATE_MICROS / 2 && tryRecheck()) {
+            return;
+        }
+        if (frame.wasDelayedInTransit) {
             frame.refuse("it was delayed, an equal batch has run, and a later write has changed its rows");
         } else {
             waivedSuspicions |= SUPERSEDED.getMask();

@@ -10,9 +10,12 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /** What the frames of one client connection reveal about its driver. Thread-safe, unless a method names the connection's thread. */
 public final class ClientChannel {
+    record RefusedWrite(long fingerprint, long driverTimestamp) {}
+
     final Driver driver;
 
     /** Equal on the connections of one driver instance, or of one driver and host if it sends no client ID. */
@@ -25,8 +28,8 @@ public final class ClientChannel {
     /** The applied writes whose responses the driver has not acknowledged, oldest first. Only the connection's thread uses it. */
     final Queue<WitnessTable.WriteRecord> unacknowledgedWrites = new ArrayDeque<>(0);
 
-    /** The driver timestamp of the last write that got a final error. A write that has it again is the application's new attempt. */
-    volatile long refusedTimestamp = Long.MIN_VALUE;
+    /** The last write that got a final error. If it arrives again, it is the application's new attempt. */
+    volatile @Nullable RefusedWrite refusedWrite;
 
     /** Until a write has been answered, all that {@link #delays} has seen may have been delayed together. */
     volatile boolean hasAnsweredWrite;
@@ -37,6 +40,7 @@ public final class ClientChannel {
     private final LongArrayList unpreparedBatches = new LongArrayList();
     private volatile long firstFrameMicros = Long.MAX_VALUE;
     private volatile long lastFrameMicros;
+    private volatile long lastSilenceStartMicros;
     private volatile long lastSilenceEndMicros;
     private volatile long lastGapStartMicros;
     private volatile long lastGapEndMicros;
@@ -62,6 +66,7 @@ public final class ClientChannel {
             firstFrameMicros = nowMicros;
         }
         if (nowMicros - lastFrameMicros > WriteHistory.LATE_MICROS) {
+            lastSilenceStartMicros = lastFrameMicros;
             lastSilenceEndMicros = nowMicros;
         }
         if (nowMicros - lastFrameMicros > WriteIdentity.MAX_DRIFT_MICROS) {
@@ -112,6 +117,13 @@ public final class ClientChannel {
     /** Whether {@code micros} lies in the last gap between frames that exceeded {@link WriteIdentity#MAX_DRIFT_MICROS}. */
     boolean isInLastGap(long micros) {
         return lastGapStartMicros <= micros && micros < lastGapEndMicros;
+    }
+
+    /** Since when the connection may have held back a frame that arrived at {@code arrivalMicros}. */
+    long getStallStartMicros(long arrivalMicros) {
+        return lastSilenceEndMicros >= arrivalMicros - WriteHistory.LATE_MICROS
+                ? Math.min(lastSilenceStartMicros, arrivalMicros)
+                : arrivalMicros;
     }
 
     /** Whether the connection has delivered nothing for a while since {@code startMicros}, as in a stall. A wrong clock does not cause that. */

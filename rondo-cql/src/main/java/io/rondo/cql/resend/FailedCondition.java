@@ -56,13 +56,15 @@ record FailedCondition(GuardedWrite frame, Finding.ConditionFailed failure, Call
     }
 
     private boolean tryChallenge(ResponseStatus status, long queryMicros) {
-        if (frame.retry != null && frame.retry.isPlausible() && frame.retry.challengedState() == Finding.NO_STATE) {
+        if (frame.retry != null
+                && frame.retry.isPlausible()
+                && frame.retry.challenge().state() == Finding.NO_STATE) {
             frame.guard.witnesses.settleWinner(createQuery());
             return false;
         }
         boolean acknowledgesResponses = frame.has(DriverTrait.REUSES_STREAM_IDS);
         if (frame.mayBeRenewedResend() && !acknowledgesResponses) {
-            frame.challengeFirstAttempt(null);
+            frame.challengeFirstAttempt(Challenge.of(failure), frame.driverTimestamp);
             return true;
         }
         // A paused client finds both responses when it resumes, and may handle either first.
@@ -70,6 +72,6 @@ record FailedCondition(GuardedWrite frame, Finding.ConditionFailed failure, Call
         return status != ResponseStatus.RECEIVED
                 && !isClientRunning
                 && !frame.isRetriedIfAbandoned()
-                && frame.tryChallengeWithUnprepared(Finding.NO_STATE);
+                && frame.tryChallengeWithUnprepared(Challenge.of(failure));
     }
 }

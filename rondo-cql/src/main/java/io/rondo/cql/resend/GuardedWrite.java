@@ -7,8 +7,6 @@ import io.rondo.cql.driver.DriverTrait;
 import io.rondo.cql.history.CheckableWrite;
 import io.rondo.cql.history.CheckedCommand;
 import io.rondo.cql.history.Confirmation;
-import io.rondo.cql.history.Finding;
-import io.rondo.cql.history.Suspicion;
 import io.rondo.cql.history.Volatility;
 import io.rondo.cql.history.Waiver;
 import io.rondo.cql.history.WriteHistory;
@@ -17,6 +15,7 @@ import io.rondo.cql.resend.ResendGuard.Event;
 import io.rondo.cql.resend.RetryPermits.Retry;
 import io.rondo.protocol.api.Callback;
 import io.rondo.protocol.api.Command;
+import io.rondo.protocol.ring.FeatureLevel;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -86,14 +85,19 @@ public final class GuardedWrite {
     }
 
     /** Runs {@code write} unless it may be a copy. {@code callback} gets its result, or the request fails. */
-    public void submit(CheckableWrite write, Volatility volatility, Callback<byte[]> callback) {
-        new CheckedSubmission(this, write, createIdentity(volatility), callback).start();
+    public void submit(CheckableWrite write, Volatility volatility, FeatureLevel level, Callback<byte[]> callback) {
+        new CheckedSubmission(this, write, createIdentity(volatility), getCommandTag(level), callback).start();
     }
 
     /** A command that always runs {@code write}, and records it in the history. */
-    public Command createRecordingCommand(CheckableWrite write, Volatility volatility) {
+    public Command createRecordingCommand(CheckableWrite write, Volatility volatility, FeatureLevel level) {
         WriteIdentity identity = createIdentity(volatility);
-        return CheckedCommand.create(write, identity, Waiver.COMPLETE, registerWrite(write, identity));
+        return CheckedCommand.create(
+                getCommandTag(level), write, identity, Waiver.COMPLETE, registerWrite(write, identity));
+    }
+
+    private static int getCommandTag(FeatureLevel level) {
+        return level.supportsRelease08() ? CheckedCommand.TAG : CheckedCommand.RELEASE_07_TAG;
     }
 
     /** Returns a confirmation for each history of {@code write}, which is itself unconfirmed until its response has arrived. */
@@ -152,21 +156,26 @@ public final class GuardedWrite {
 
     /** Whether the write has been sent again with the timestamp for which it got an error, so that the application has set it. */
     public boolean hasApplicationTimestamp() {
-        return driverTimestamp == channel.refusedTimestamp
+        return repeatsRefusedWrite()
                 || (retry != null
                         && retry.isPlausible()
                         && retry.hasSameTimestamp()
                         && has(DriverTrait.RENEWS_TIMESTAMP));
     }
 
+    boolean repeatsRefusedWrite() {
+        ClientChannel.RefusedWrite refused = channel.refusedWrite;
+        return refused != null && refused.fingerprint() == fingerprint && refused.driverTimestamp() == driverTimestamp;
+    }
+
     /** Makes a driver that still waits send the write again. Returns false, and sends nothing, if it has used its only retry. */
-    boolean tryChallenge(Finding.@Nullable Suspected finding) {
-        if (tryChallengeWithUnprepared(finding == null ? Finding.NO_STATE : finding.state())) {
+    boolean tryChallenge(Challenge challenge, long maxDriverTimestamp) {
+        if (tryChallengeWithUnprepared(challenge)) {
             return true;
         }
         boolean isFirstAttempt = retry == null || !retry.isPlausible();
         if (isFirstAttempt) {
-            challengeFirstAttempt(finding);
+            challengeFirstAttempt(challenge, maxDriverTimestamp);
         }
         return isFirstAttempt;
     }
@@ -193,6 +202,11 @@ public final class GuardedWrite {
                 && channel.wasSilentSince(arrivalMicros - WriteHistory.LATE_MICROS, getNowMicros());
     }
 
+    /** Whether the write {@link #isStalled}, and that stall began before {@code clusterMicros}. */
+    boolean isStalledSince(long clusterMicros) {
+        return isStalled() && toClusterMicros(channel.getStallStartMicros(arrivalMicros)) <= clusterMicros;
+    }
+
     /** The exact fingerprint that this write had when it was challenged, if its driver has replaced the timestamp since. */
     long getChallengedFingerprint() {
         return retry == null || retry.hasSameTimestamp() || !isRenewedAfterUnprepared(channel, request)
@@ -205,9 +219,9 @@ public final class GuardedWrite {
         return has(DriverTrait.RESENDS_WITH_NEW_TIMESTAMP) || followsUnpreparedBatch;
     }
 
-    /** Whether no challenge has excluded a resend. {@code UNPREPARED} excludes none, and the first copy can run until its retry arrives. */
-    boolean needsResponseCheck() {
-        return retry == null || (!retry.mayFollowTimeout() && has(DriverTrait.RESENDS_WITH_NEW_TIMESTAMP));
+    /** Whether a timeout would fail the write, because its driver may have used its only retry. */
+    boolean mayFollowTimeout() {
+        return retry != null && retry.mayFollowTimeout();
     }
 
     /** Whether a challenge cannot show that the driver still waits for this write. */
@@ -216,48 +230,42 @@ public final class GuardedWrite {
                 || (has(DriverTrait.RETRIES_ABANDONED_BATCH) && request.isBatch());
     }
 
-    /** Whether the timestamp comes from the clock of one known client. The application's own would not change in a retry. */
-    boolean hasClockTimestamp() {
-        return retry != null
-                && retry.isPlausible()
-                && retry.timestampStepMicros() > 0
-                && assumedDelayMicros == 0
-                && !channel.driver.clientId().isEmpty();
+    /** For a write that no history checks. See {@link #tryChallengeWithUnprepared(Challenge)}. */
+    public boolean tryChallengeWithUnprepared() {
+        return tryChallengeWithUnprepared(Challenge.WITHOUT_HISTORY);
     }
 
-    /**
-     * Sends {@code UNPREPARED}, after which a driver retries as often as needed, if it still waits. Returns false if it cannot be sent.
-     *
-     * @param state see {@link Retry#challengedState}
-     */
-    public boolean tryChallengeWithUnprepared(int state) {
+    /** Sends {@code UNPREPARED}, after which a driver retries as often as needed, if it still waits. Returns false if it cannot be sent. */
+    boolean tryChallengeWithUnprepared(Challenge challenge) {
         CqlException error = request.reserveUnpreparedError();
         if (error != null) {
-            addPermit(driverTimestamp, true, state, false);
+            addPermit(Long.MIN_VALUE, true, challenge);
             fail(Event.UNPREPARED, error);
         }
         return error != null;
     }
 
+    /** For a write that no history checks. See {@link #challengeFirstAttempt(Challenge, long)}. */
+    public void challengeFirstAttempt() {
+        challengeFirstAttempt(Challenge.WITHOUT_HISTORY, driverTimestamp);
+    }
+
     /**
      * Sends a timeout, after which a driver retries only if it still waits and has not resent the request before.
      *
-     * @param finding null if the write has been in no transaction
+     * @param maxDriverTimestamp the highest one with which the clock of this write has changed its rows
      */
-    public void challengeFirstAttempt(Finding.@Nullable Suspected finding) {
-        int state = finding == null ? Finding.NO_STATE : finding.state();
-        if (has(DriverTrait.IGNORES_TIMEOUTS) && tryChallengeWithUnprepared(state)) {
+    void challengeFirstAttempt(Challenge challenge, long maxDriverTimestamp) {
+        if (has(DriverTrait.IGNORES_TIMEOUTS) && tryChallengeWithUnprepared(challenge)) {
             return;
         }
         // The retry is sent after the write that has overtaken this one, unless the application has set that one's
         // timestamp.
-        boolean hasCredibleMark = finding != null
-                && finding.maxDriverTimestamp() - driverTimestamp <= getAgeMicros() + WriteHistory.LATE_MICROS;
+        boolean hasCredibleMark = maxDriverTimestamp - driverTimestamp <= getAgeMicros() + WriteHistory.LATE_MICROS;
         addPermit(
-                finding != null && hasCredibleMark ? finding.maxDriverTimestamp() : driverTimestamp,
+                hasCredibleMark && maxDriverTimestamp > driverTimestamp ? maxDriverTimestamp : Long.MIN_VALUE,
                 false,
-                state,
-                finding != null && Suspicion.DUPLICATE.isIn(finding.suspicions()));
+                challenge);
         fail(
                 Event.RETRYABLE_TIMEOUT,
                 new RetryException(
@@ -268,7 +276,7 @@ public final class GuardedWrite {
 
     /** Sends an error that no default policy retries. The application may repeat the write with the same timestamp. */
     public void refuse(String reason) {
-        channel.refusedTimestamp = driverTimestamp;
+        channel.refusedWrite = new ClientChannel.RefusedWrite(fingerprint, driverTimestamp);
         fail(
                 Event.REFUSED,
                 CqlException.writeTimeout(
@@ -284,7 +292,7 @@ public final class GuardedWrite {
         request.fail(error);
     }
 
-    private void addPermit(long minRenewedTimestamp, boolean isUnprepared, int state, boolean isDuplicate) {
+    private void addPermit(long minRenewedTimestamp, boolean isUnprepared, Challenge challenge) {
         guard.permits.addPermit(
                 fingerprint,
                 new RetryPermits.Permit(
@@ -293,8 +301,7 @@ public final class GuardedWrite {
                         driverTimestamp,
                         minRenewedTimestamp,
                         channel.preparationCount.get() + (isUnprepared && request.isPrepared() ? 1 : 0),
-                        state,
-                        isDuplicate,
+                        challenge,
                         retry == null ? 1 : retry.challengeCount() + 1,
                         getPermitEnd(isUnprepared)),
                 getNowMicros());
@@ -315,7 +322,11 @@ public final class GuardedWrite {
     }
 
     long getArrivalClusterMicros() {
-        return guard.clock.getClusterMicros() - (getNowMicros() - arrivalMicros);
+        return toClusterMicros(arrivalMicros);
+    }
+
+    private long toClusterMicros(long monotonicMicros) {
+        return guard.clock.getClusterMicros() - (getNowMicros() - monotonicMicros);
     }
 
     long getAgeMicros() {

@@ -10,6 +10,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** The state that all of a node's {@link GuardedWrite}s share. It is only in memory. Thread-safe. */
@@ -48,18 +49,22 @@ public final class ResendGuard {
     final RetryPermits permits = new RetryPermits();
     final RepeatHints hints = new RepeatHints();
 
+    private final IntPredicate hasExited;
     private final AtomicLongArray eventCounts = new AtomicLongArray(Event.values().length);
     private final Queue<ClosedChannel> closedChannels = new ArrayDeque<>();
 
     /**
      * @param engines is tried first
      * @param membership sends a query to another node's {@link #findResponseStatus}, with retries and relays
+     * @param hasExited whether the process of a node, given its ID, is known to have ended
      */
     public ResendGuard(
             Clock clock,
             CoordinatorId localId,
             Transport engines,
-            Function<WriteOrigin, CompletableFuture<ResponseStatus>> membership) {
+            Function<WriteOrigin, CompletableFuture<ResponseStatus>> membership,
+            IntPredicate hasExited) {
+        this.hasExited = hasExited;
         this.clock = clock;
         this.localId = localId;
         witnesses = new Witnesses(localId, witnessTable, (token, origin) -> {
@@ -104,6 +109,10 @@ public final class ResendGuard {
 
     public long getEventCount(Event event) {
         return eventCounts.get(event.ordinal());
+    }
+
+    boolean hasExited(CoordinatorId witness) {
+        return hasExited.test(witness.nodeId());
     }
 
     void countEvent(Event event) {

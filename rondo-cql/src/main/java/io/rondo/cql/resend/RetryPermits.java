@@ -29,8 +29,6 @@ final class RetryPermits {
      * @param record tells when the driver has handled the challenge
      * @param minRenewedTimestamp a lower bound of the retry's timestamp, unless it keeps {@code driverTimestamp}
      * @param minPreparationCount the retry follows so many preparations on {@code channel}
-     * @param state see {@link Retry#challengedState}
-     * @param isDuplicate see {@link Retry#wasDuplicate}
      * @param challengeCount includes this challenge
      */
     record Permit(
@@ -39,8 +37,7 @@ final class RetryPermits {
             long driverTimestamp,
             long minRenewedTimestamp,
             int minPreparationCount,
-            int state,
-            boolean isDuplicate,
+            Challenge challenge,
             int challengeCount,
             End end) {}
 
@@ -50,15 +47,13 @@ final class RetryPermits {
      * @param isPlausible false if it may just as well be a copy that the driver sent before it got the challenge
      * @param mayFollowTimeout whether a challenge may have been a timeout, so that the write would not be retried after another
      * @param timestampStepMicros by how much its driver timestamp exceeds that of the challenged write
-     * @param challengedState the {@link Finding.Suspected#state} of the last challenge, or {@link Finding#NO_STATE}
-     * @param wasDuplicate whether an equal write with the same driver timestamp had run before that challenge
+     * @param challenge the last one
      */
     record Retry(
             boolean isPlausible,
             boolean mayFollowTimeout,
             long timestampStepMicros,
-            int challengedState,
-            boolean wasDuplicate,
+            Challenge challenge,
             int challengeCount) {
         boolean hasSameTimestamp() {
             return timestampStepMicros == 0;
@@ -77,7 +72,7 @@ final class RetryPermits {
 
         /** A retry is stamped after the challenge, so its timestamp has advanced at least as far as the time since, unless it is late. */
         boolean acceptsRenewedTimestamp(long driverTimestamp, long nowMicros) {
-            return !isLower(driverTimestamp, permit.minRenewedTimestamp())
+            return driverTimestamp >= permit.minRenewedTimestamp()
                     && nowMicros - challengeMicros - WriteHistory.LATE_MICROS
                             <= driverTimestamp - permit.driverTimestamp();
         }
@@ -96,8 +91,6 @@ final class RetryPermits {
 
     /** The timestamps of different threads can be so far out of order, if their clock has milliseconds only. */
     private static final long TIMESTAMP_RESOLUTION_MICROS = 1000;
-
-    private static final Retry IMPLAUSIBLE_RETRY = new Retry(false, true, 0, Finding.NO_STATE, false, 0);
 
     /** Each list is guarded by the map's lock of its key, and has the oldest permit first. */
     private final Map<Long, List<Slot>> slotsByWrite = new ConcurrentHashMap<>();
@@ -140,14 +133,14 @@ final class RetryPermits {
     private static @Nullable Retry usePermit(
             List<Slot> slots, ClientChannel channel, long driverTimestamp, long nowMicros) {
         Slot match = null;
-        boolean mayBeRetry = false;
+        Permit oldestPermit = null;
         boolean mayFollowTimeout = false;
         for (Slot slot : slots) {
             Permit permit = slot.permit;
             if (!slot.acceptsRetryOn(channel) || isLower(driverTimestamp, permit.driverTimestamp())) {
                 continue;
             }
-            mayBeRetry = true;
+            oldestPermit = oldestPermit == null ? permit : oldestPermit;
             mayFollowTimeout |= permit.end() != End.FIRST_USE;
             if (permit.channel().preparationCount.get() - permit.minPreparationCount() >= 0
                     && (driverTimestamp == permit.driverTimestamp()
@@ -160,18 +153,21 @@ final class RetryPermits {
             }
         }
         if (match == null) {
-            return mayBeRetry ? IMPLAUSIBLE_RETRY : null;
+            return oldestPermit == null
+                    ? null
+                    : new Retry(
+                            false,
+                            true,
+                            0,
+                            new Challenge(
+                                    Finding.NO_STATE, oldestPermit.challenge().position(), false, true),
+                            0);
         }
         Permit permit = match.permit;
         int challengeCount = match.isUsed ? 1 : permit.challengeCount();
         match.isUsed = true;
         return new Retry(
-                true,
-                mayFollowTimeout,
-                driverTimestamp - permit.driverTimestamp(),
-                permit.state(),
-                permit.isDuplicate(),
-                challengeCount);
+                true, mayFollowTimeout, driverTimestamp - permit.driverTimestamp(), permit.challenge(), challengeCount);
     }
 
     /** The oldest unused permit matches, unless a newer one has exactly the timestamp of the write. */

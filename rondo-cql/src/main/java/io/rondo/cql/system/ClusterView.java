@@ -90,6 +90,11 @@ public interface ClusterView {
     /** What the coordinator of {@code origin} knows of its response. Without an answer, it is possibly lost. */
     CompletableFuture<ResponseStatus> fetchResponseStatus(WriteOrigin origin);
 
+    /** Whether the machine of node {@code nodeId} has refused the last connection, so that the sockets of its clients are closed too. */
+    default boolean hasExited(int nodeId) {
+        return false;
+    }
+
     /** Calls {@code listener} with a peer's client address, on any thread, after {@link #getPeers} shows the change. */
     void addListener(BiConsumer<Change, InetSocketAddress> listener);
 

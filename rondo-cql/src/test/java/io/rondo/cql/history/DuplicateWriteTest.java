@@ -76,8 +76,7 @@ final class DuplicateWriteTest {
         session.define("ALTER TYPE point RENAME y TO x");
         session.define("ALTER TYPE point RENAME z TO y");
 
-        session.run(insert);
-
+        assertCopyRefused(session, insert);
         assertThat(session.run("SELECT p.x FROM t")).containsExactly("2");
     }
 
@@ -100,16 +99,10 @@ final class DuplicateWriteTest {
             INSERT INTO t JSON '{"k": 1, "c": 1, "score": 100}'                           | ALTER TABLE t DROP name
             INSERT INTO t JSON '{"k": 1, "c": 1, "score": 100}'                           | ALTER TABLE t ADD added int
             INSERT INTO t JSON '{"k": 1, "c": 1, "score": 100}'                           | ALTER TABLE t ADD added int STATIC
-            INSERT INTO t (k, c, score, p) VALUES (1, 1, 100, {x: 1})                     | ALTER TYPE point ADD y int
-            UPDATE t SET score = 100, m = {{x: 1}: [{x: 2}]} WHERE k = 1 AND c = 1        | ALTER TYPE point ADD y int
-            UPDATE t SET score = 100, m[{x: 1}] = [{x: 2}] WHERE k = 1 AND c = 1          | ALTER TYPE point ADD y int
             UPDATE t SET score = 100, m = m - {{x: 1}, {x: 2}} WHERE k = 1 AND c = 1      | ALTER TYPE point ADD y int
             """)
     void copySucceedsAfterAChangeOfColumnsOrFieldsThatItDoesNotName(String write, String change) {
-        TestSession session = new TestSession(
-                "CREATE TYPE point (x int)",
-                "CREATE TABLE t (k int, c int, score int, name text, p frozen<point>,"
-                        + " m map<frozen<point>, frozen<list<point>>>, PRIMARY KEY (k, c))");
+        TestSession session = createSessionWithType();
         runFirstCopy(session, write);
         session.define(change);
         session.setDriverTimestamp(10);
@@ -117,6 +110,47 @@ final class DuplicateWriteTest {
         session.run(write);
 
         assertThat(session.run("SELECT score FROM t")).containsExactly("100");
+    }
+
+    /** Only a hash says that such a copy is the same write, so it is not acknowledged. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "INSERT INTO t (k, c, score, p) VALUES (1, 1, 100, {x: 1})",
+                "UPDATE t SET score = 100, m = {{x: 1}: [{x: 2}]} WHERE k = 1 AND c = 1",
+                "UPDATE t SET score = 100, m[{x: 1}] = [{x: 2}] WHERE k = 1 AND c = 1"
+            })
+    void copyThatIsBoundToOtherBytesHasAnUnknownOutcome(String write) {
+        TestSession session = createSessionWithType();
+        runFirstCopy(session, write);
+        session.define("ALTER TYPE point ADD y int");
+
+        assertCopyRefused(session, write);
+        assertThat(session.run("SELECT score FROM t")).containsExactly("100");
+    }
+
+    private static TestSession createSessionWithType() {
+        return new TestSession(
+                "CREATE TYPE point (x int)",
+                "CREATE TABLE t (k int, c int, score int, name text, p frozen<point>,"
+                        + " m map<frozen<point>, frozen<list<point>>>, PRIMARY KEY (k, c))");
+    }
+
+    @Test
+    void copyProlongsNoTtl() {
+        TestSession session = new TestSession("CREATE TABLE locks (k int PRIMARY KEY, owner int)");
+        String insert = "INSERT INTO locks (k, owner) VALUES (1, 1) USING TTL 5";
+        // The client's clock is fast, so the copy does not appear late.
+        long timestamp = Long.MAX_VALUE / 2;
+        session.setDriverTimestamp(timestamp);
+        session.run(insert);
+        session.getDatabase().advanceSeconds(4);
+
+        session.setDriverTimestamp(timestamp);
+        session.assertError(ErrorCode.WRITE_TIMEOUT, insert, "has already run");
+
+        session.getDatabase().advanceSeconds(2);
+        assertThat(session.run("SELECT * FROM locks")).isEmpty();
     }
 
     @Test

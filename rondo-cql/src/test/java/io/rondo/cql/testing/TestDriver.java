@@ -58,8 +58,11 @@ record TestDriver(long timestamp) {
                 execution.getClock(),
                 new CoordinatorId(1, 1),
                 (_, _) -> new CompletableFuture<>(),
-                _ -> new CompletableFuture<>());
+                _ -> new CompletableFuture<>(),
+                _ -> false);
         ClientChannel channel = new ClientChannel(new Driver(DriverFamily.NODE_JS, "client", "host"));
-        return new GuardedWrite(guard, channel, new Request(execution), timestamp)::submit;
+        GuardedWrite frame = new GuardedWrite(guard, channel, new Request(execution), timestamp);
+        return (write, volatility, callback) ->
+                frame.submit(write, volatility, execution.getCluster().getFeatureLevel(), callback);
     }
 }

@@ -296,7 +296,8 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
         loop.execute(() -> {
             if (drain == null) {
                 drain = new ConnectionDrain(
-                        session.getDriver().has(DriverTrait.PREFERS_IDLE_REPLICA) && !isControlConnection(),
+                        session.getDriver(),
+                        isControlConnection(),
                         channel.eventLoop(),
                         (streamId, error) -> respond(streamId, processor.toError(error), List.of()),
                         this::scheduleFlush);

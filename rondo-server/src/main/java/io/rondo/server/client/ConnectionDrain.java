@@ -1,8 +1,12 @@
 package io.rondo.server.client;
 
+import com.datastax.oss.protocol.internal.request.Prepare;
 import io.rondo.cql.CqlException;
+import io.rondo.cql.driver.Driver;
+import io.rondo.cql.driver.DriverTrait;
 import io.rondo.cql.request.RequestFrame;
 import io.rondo.cql.request.UnpreparedException;
+import io.rondo.cql.resend.NodeRefusalException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ScheduledExecutorService;
@@ -23,6 +27,7 @@ final class ConnectionDrain {
         FINISHED
     }
 
+    private final Driver driver;
     private final boolean prefersIdleReplica;
     private final ScheduledExecutorService loop;
     private final BiConsumer<Integer, CqlException> responder;
@@ -35,11 +40,13 @@ final class ConnectionDrain {
      * @param onRelease runs after the held refusals, and must lead to another {@link #tryFinish}
      */
     ConnectionDrain(
-            boolean prefersIdleReplica,
+            Driver driver,
+            boolean isControlConnection,
             ScheduledExecutorService loop,
             BiConsumer<Integer, CqlException> responder,
             Runnable onRelease) {
-        this.prefersIdleReplica = prefersIdleReplica;
+        this.driver = driver;
+        prefersIdleReplica = driver.has(DriverTrait.PREFERS_IDLE_REPLICA) && !isControlConnection;
         this.loop = loop;
         this.responder = responder;
         this.onRelease = onRelease;
@@ -71,7 +78,12 @@ final class ConnectionDrain {
                 frame.streamId(),
                 preparedId != null
                         ? new UnpreparedException(preparedId)
-                        : CqlException.unavailable("This node is closing the connection; nothing was applied"));
+                        : NodeRefusalException.create(
+                                driver,
+                                prefersIdleReplica
+                                        && frame.requestId() == null
+                                        && !(frame.message() instanceof Prepare),
+                                "This node is closing the connection; nothing was applied"));
     }
 
     private void releaseRefusals() {

@@ -288,6 +288,22 @@ class JavaDriverTest {
     }
 
     @Test
+    void repeatedWritesSucceedBesideANodeThatShedsItsClients() {
+        cluster.nodes.get(1).impairment = "its disk is slow";
+        try {
+            for (int index = 0; index < 60; index++) {
+                session.execute("INSERT INTO items (a, b, c) VALUES (1, 'shed', 0)");
+                session.execute("DELETE FROM items WHERE a = 1 AND b = 'shed'");
+            }
+        } finally {
+            cluster.nodes.get(1).impairment = null;
+        }
+
+        assertThat(session.execute("SELECT * FROM items WHERE a = 1 AND b = 'shed'"))
+                .isEmpty();
+    }
+
+    @Test
     void driverNeverResendsAWriteThatMayHaveApplied() {
         String write = "INSERT INTO items (a, b, c) VALUES (1, 'failure', 0)";
         AtomicInteger attemptCount = new AtomicInteger();

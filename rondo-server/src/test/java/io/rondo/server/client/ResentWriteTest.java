@@ -1577,22 +1577,257 @@ class ResentWriteTest {
         assertThat(readValues()).containsExactly("b");
     }
 
+    /** The connection has carried no write, so nothing on it shows the delay. */
+    @ParameterizedTest
+    @ValueSource(strings = {PYTHON, NODE, JAVA})
+    void lateCopyOfAFastClockUndoesNothingAfterManyWritesToItsPartition(String driverName) throws IOException {
+        connectDriver(driverName);
+        long timestamp = cluster.clusterMicros.getAsLong() + ROUND_MICROS;
+        applyWrite(SET_A, driverName.equals(JAVA) ? timestamp + 5000 : timestamp);
+        assertThat(readValues()).containsExactly("a");
+        overflowHistory(0);
+
+        assertThat(send(stalled, SET_A, timestamp)).isInstanceOfAny(ReadTimeout.class, WriteTimeout.class);
+        assertThat(readValues()).containsExactly("b");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {PYTHON, NODE})
+    void resendsThatWereDelayedTogetherUndoNothingAfterTheirEntriesHaveExpired(String driverName) throws IOException {
+        connectDriver(driverName);
+        AtomicLong elapsedMicros = cluster.freezeClocks();
+        long timestamp = cluster.clusterMicros.getAsLong();
+        applyWrite(SET_A, timestamp);
+        elapsedMicros.set(70_000_000);
+        applyWrite(SET_B, timestamp + 70_000_000);
+        assertThat(send(stalled, "DELETE FROM ks.t WHERE k = 2", timestamp - 1)).isInstanceOf(Result.class);
+        elapsedMicros.addAndGet(1000);
+
+        assertThat(send(stalled, SET_A, timestamp)).isInstanceOfAny(ReadTimeout.class, WriteTimeout.class);
+        assertThat(readValues()).containsExactly("b");
+    }
+
+    @Test
+    void timestampFromTheFutureCausesChallengesForTwoHoursAtMost() throws IOException {
+        connectDriver(NODE);
+        AtomicLong elapsedMicros = cluster.freezeClocks();
+        applyWrite(SET_A, Long.MAX_VALUE);
+        List<Boolean> challenges = new ArrayList<>();
+        for (int index = 0; index < 2 * 90 + 10; index++) {
+            elapsedMicros.addAndGet(40_000_000);
+            String statement = "UPDATE ks.t SET v = '" + index + "' WHERE k = 1";
+            long timestamp = cluster.clusterMicros.getAsLong();
+            challenges.add(send(healthy, statement, timestamp) instanceof ReadTimeout);
+            if (challenges.getLast()) {
+                applyWrite(statement, timestamp);
+            }
+        }
+
+        assertThat(challenges.subList(3, 90)).containsOnly(true);
+        assertThat(challenges.subList(2 * 90 + 3, challenges.size())).containsOnly(false);
+    }
+
+    @Test
+    void writesOfPythonSucceedAfterItsClockHasSteppedBack() throws IOException {
+        connectDriver(PYTHON);
+        AtomicLong elapsedMicros = cluster.freezeClocks();
+        applyWrite(SET_A, cluster.clusterMicros.getAsLong());
+        for (int index = 0; index < 1500; index++) {
+            elapsedMicros.addAndGet(5000);
+            long nowMicros = cluster.clusterMicros.getAsLong();
+            String statement = "UPDATE ks.t SET v = '" + index + "' WHERE k = 1";
+
+            Message response = index % 100 == 0
+                    ? sendWithDefaultRetry(healthy, statement, nowMicros - ROUND_MICROS)
+                    : send(stalled, statement, nowMicros);
+
+            assertThat(response).isInstanceOf(Result.class);
+        }
+    }
+
+    /** The retry stalls, and the driver resends the write after it has closed that connection. */
+    @Test
+    void lateRetryUndoesNothingAfterItsResendHasBeenForgotten() throws IOException {
+        connectDriver(PYTHON);
+        cluster.freezeClocks();
+        long timestamp = cluster.clusterMicros.getAsLong();
+        overflowHistory(2);
+        assertThat(send(stalled, SET_A, timestamp)).isInstanceOf(WriteTimeout.class);
+        assertThat(sendWithDefaultRetry(healthy, SET_A, timestamp)).isInstanceOf(Result.class);
+        cluster.clusterMicros = () -> timestamp + 2_000_000;
+        overflowHistory(2, "other", 6000 * ROUND_MICROS);
+
+        assertThat(send(stalled, SET_A, timestamp)).isInstanceOf(WriteTimeout.class);
+        assertThat(readValues()).containsExactly("b");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void resendOfJavaIsNotTakenForTheRetryOfAnEarlierChallengeOnItsConnection(boolean wasRetried, boolean isLossNoticed)
+            throws Exception {
+        connectDriver(JAVA);
+        cluster.freezeClocks();
+        applyWrite(SET_A, 1000);
+        overwriteAsOtherClient();
+        assertThat(send(healthy, SET_A, 3000)).isInstanceOf(ReadTimeout.class);
+        if (wasRetried) {
+            applyWrite(SET_A, 4000);
+        }
+        assertThat(sendWithDefaultRetry(stalled, SET_A, 5000)).isInstanceOf(Result.class);
+        if (isLossNoticed) {
+            closeStalledConnection();
+        }
+        try (RawClient other = openConnection(2, JAVA, "other")) {
+            assertThat(send(other, SET_B, 1)).isInstanceOf(Result.class);
+        }
+
+        assertThat(send(healthy, SET_A, 6000)).isInstanceOf(ReadTimeout.class);
+        assertThat(readValues()).containsExactly("b");
+    }
+
+    @Test
+    void equalWriteOfAnotherThreadHidesNoLostResponseOfJava() throws Exception {
+        connectDriver(JAVA);
+        cluster.freezeClocks();
+        long timestamp = cluster.clusterMicros.getAsLong();
+        assertThat(send(stalled, SET_A, timestamp)).isInstanceOf(Result.class);
+        closeStalledConnection();
+        applyWrite(SET_A, timestamp + 1000);
+        applyWrite(SET_B, timestamp + 2000);
+
+        assertThat(send(healthy, SET_A, timestamp + 3000)).isInstanceOf(ReadTimeout.class);
+        assertThat(readValues()).containsExactly("b");
+    }
+
+    /** Both executions of a repeated write are challenged. The retry of one completes the request while that of the other waits. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void retryThatHasWaitedBrieflyUndoesNothingAfterAnotherExecutionHasRun(boolean isOverwrittenByOtherClient)
+            throws IOException {
+        connectDriver(JAVA);
+        AtomicLong elapsedMicros = cluster.freezeClocks();
+        long timestamp = cluster.clusterMicros.getAsLong();
+        applyWrite(SET_A, timestamp);
+        overwriteAsOtherClient();
+        assertThat(send(stalled, SET_A, timestamp + 1000)).isInstanceOf(ReadTimeout.class);
+        assertThat(send(healthy, SET_A, timestamp + 2000)).isInstanceOf(ReadTimeout.class);
+        applyWrite(SET_A, timestamp + 3000);
+        if (isOverwrittenByOtherClient) {
+            overwriteAsOtherClient();
+        } else {
+            applyWrite("INSERT INTO ks.t (k, v) VALUES (1, 'b')", timestamp + 5000);
+        }
+        elapsedMicros.set(50_000);
+
+        assertThat(send(stalled, SET_A, timestamp + 4000))
+                .as("an error that a retry does not retry")
+                .isInstanceOf(ReadTimeout.class);
+        assertThat(readValues()).containsExactly("b");
+    }
+
+    @Test
+    void retryThatItsClientHasOverwrittenIsNotAcknowledgedWithoutRunning() throws IOException {
+        connectDriver(JAVA);
+        AtomicLong elapsedMicros = cluster.freezeClocks();
+        long timestamp = cluster.clusterMicros.getAsLong();
+        applyWrite(SET_A, timestamp);
+        overwriteAsOtherClient();
+        assertThat(send(healthy, SET_A, timestamp + 1000)).isInstanceOf(ReadTimeout.class);
+        assertThat(send(stalled, "UPDATE ks.t SET v = 'c' WHERE k = 1", timestamp + 3000))
+                .isInstanceOf(Result.class);
+        elapsedMicros.set(5000);
+
+        applyWrite(SET_A, timestamp + 2000);
+
+        assertThat(readValues()).containsExactly("a");
+    }
+
+    @Test
+    void refusalOfOneCopyExemptsNoOtherWriteWithItsTimestamp() throws IOException {
+        connectDriver(PYTHON);
+        String deletion = "DELETE FROM ks.t WHERE k = 1";
+        applyWrite(deletion, 10);
+        applyWrite(SET_A, 10);
+        applyWrite(SET_B, 20);
+
+        assertThat(send(stalled, deletion, 10)).isInstanceOf(WriteTimeout.class);
+        assertThat(send(stalled, SET_A, 10)).isInstanceOf(WriteTimeout.class);
+        assertThat(readValues()).containsExactly("b");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {JAVA, GOCQL})
+    void deletionIsRepeatedJustAfterTheCoordinatorOfTheLastOneHasExited(String driverName) throws IOException {
+        connectDriver(driverName);
+        cluster.freezeClocks();
+        long timestamp = cluster.clusterMicros.getAsLong();
+        String deletion = "DELETE FROM ks.t WHERE k = 1";
+        assertThat(send(stalled, deletion, timestamp)).isInstanceOf(Result.class);
+        cluster.nodes.get(1).hasExited = true;
+        applyWrite("INSERT INTO ks.t (k, v) VALUES (1, 'b')", timestamp + 1000);
+
+        assertThat(sendWithDefaultRetry(healthy, deletion, timestamp + 2000)).isInstanceOf(Result.class);
+        assertThat(readValues()).isEmpty();
+    }
+
+    @Test
+    void speculativeExecutionUndoesNoWriteOfAnotherClientAfterTheCoordinatorOfTheFirstHasExited() throws Exception {
+        connectDriver(JAVA);
+        cluster.freezeClocks();
+        runWithoutResponse(SET_A);
+        cluster.nodes.get(1).hasExited = true;
+        overwriteAsOtherClient();
+
+        assertThat(sendWithDefaultRetry(healthy, SET_A, 1000)).isInstanceOf(WriteTimeout.class);
+        assertThat(readValues()).containsExactly("b");
+    }
+
+    /** Nodes learn of the feature level at different times, so the commands of both releases alternate on one history. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 7, 40})
+    void copiesAreRecognizedWhileTheRulesOfTwoReleasesAlternate(int period) throws IOException {
+        connectDriver(NODE);
+        cluster.freezeClocks();
+        long timestamp = cluster.clusterMicros.getAsLong();
+        List<FeatureLevel> levels = List.of(FeatureLevel.PREVIOUS, FeatureLevel.LATEST);
+        for (int index = 0; index < 100; index++) {
+            cluster.featureLevel = levels.get(index / period % 2);
+            applyWrite("UPDATE ks.t SET v = '" + index + "' WHERE k = 1", timestamp + (100 - index) * ROUND_MICROS);
+        }
+        applyWrite(SET_B, timestamp);
+
+        for (int index = 0; index < 100; index++) {
+            cluster.featureLevel = levels.get(index % 2);
+            assertThat(send(
+                            stalled,
+                            "UPDATE ks.t SET v = '" + index + "' WHERE k = 1",
+                            timestamp + (100 - index) * ROUND_MICROS))
+                    .isInstanceOf(WriteTimeout.class);
+        }
+        assertThat(readValues()).containsExactly("b");
+    }
+
     /** Sends more distinct writes than a history holds, of which none may need a retry. The last one is {@link #SET_B}. */
     private void overflowHistory(int nodeIndex) throws IOException {
+        overflowHistory(nodeIndex, "busy", 4000 * ROUND_MICROS);
+    }
+
+    private void overflowHistory(int nodeIndex, String clientId, long leadMicros) throws IOException {
         AtomicLong nowMicros = new AtomicLong(cluster.clusterMicros.getAsLong());
         cluster.clusterMicros = nowMicros::get;
-        try (RawClient busy = openConnection(nodeIndex, JAVA, "busy")) {
+        try (RawClient busy = openConnection(nodeIndex, JAVA, clientId)) {
             for (int index = 1; index <= 1300; index++) {
                 String statement = index == 1300 ? SET_B : "UPDATE ks.t SET v = '" + index + "' WHERE k = 1";
                 // The timestamps outrun the clock, so that a slow test machine makes no write late.
-                assertThat(send(busy, statement, nowMicros.addAndGet(1000) + index * ROUND_MICROS))
+                assertThat(send(busy, statement, nowMicros.addAndGet(1000) + leadMicros + index * ROUND_MICROS))
                         .isInstanceOf(Result.class);
             }
         }
     }
 
+    /** Above those of {@link #overflowHistory}. */
     private long getFutureTimestamp() {
-        return cluster.clusterMicros.getAsLong() + 100 * ROUND_MICROS;
+        return cluster.clusterMicros.getAsLong() + 6000 * ROUND_MICROS;
     }
 
     private void runWithoutResponse(String statement) throws Exception {

@@ -203,6 +203,8 @@ final class TestCluster implements AutoCloseable {
         final ClientInitializer initializer;
         final InetSocketAddress address;
         volatile long tokenOffset = 1;
+        volatile boolean hasExited;
+        volatile String impairment;
         private final int index;
 
         TestNode(int index, int port, ClientLimits limits, boolean requiresLogin) throws IOException {
@@ -270,7 +272,12 @@ final class TestCluster implements AutoCloseable {
 
         @Override
         public String findImpairment() {
-            return null;
+            return impairment;
+        }
+
+        @Override
+        public boolean hasExited(int nodeId) {
+            return nodes.get(nodeId).hasExited;
         }
 
         @Override
@@ -340,7 +347,7 @@ final class TestCluster implements AutoCloseable {
         @Override
         @SuppressWarnings("FutureReturnValueIgnored") // thenCompose consumes the nested future.
         public CompletableFuture<ResponseStatus> fetchResponseStatus(WriteOrigin origin) {
-            if (timesOutNextResponseCheck.getAndSet(false)) {
+            if (timesOutNextResponseCheck.getAndSet(false) || hasExited(origin.nodeId())) {
                 return CompletableFuture.completedFuture(ResponseStatus.UNREACHABLE);
             }
             TestNode coordinator = nodes.get(origin.nodeId());

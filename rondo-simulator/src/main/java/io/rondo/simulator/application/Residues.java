@@ -35,7 +35,9 @@ final class Residues {
         boolean hasResidue = write.getCopies().stream()
                 .anyMatch(copy -> isRetryOfGocql(write, copy)
                         || isUnnoticedLossOfCas(write, copy)
-                        || (isAbandonedInTime(write, copy) && (isBatchOfGocql(write) || mayMeetPermit(write, copy))));
+                        || (write.hasSpeculated()
+                                && isAbandonedInTime(write, copy)
+                                && (isBatchOfGocql(write) || mayMeetPermit(write, copy))));
         return hasResidue ? countFurtherCopies(write) : 0;
     }
 

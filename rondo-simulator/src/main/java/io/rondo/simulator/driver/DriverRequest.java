@@ -215,6 +215,12 @@ public final class DriverRequest {
                 cause = Cause.COPY_AFTER_UNPREPARED;
                 session.evictPreparation(connection.getMachine(), call.text());
                 handleUnprepared(connection, message);
+            } else if (kind == DriverKind.JAVA
+                    && message instanceof com.datastax.oss.protocol.internal.response.Error error
+                    && error.code == ProtocolConstants.ErrorCode.IS_BOOTSTRAPPING) {
+                // The driver asks no retry policy, and counts no retry.
+                cause = Cause.COPY_AFTER_ERROR;
+                sendToNextNode();
             } else {
                 retryOrFail(connection, message);
             }

@@ -1,0 +1,35 @@
+package io.rondo.cql.resend;
+
+import io.rondo.cql.history.Finding;
+import io.rondo.cql.history.HistoryPosition;
+import io.rondo.cql.history.Suspicion;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the history showed when a write was challenged. Its retry proves nothing about later entries.
+ *
+ * @param state the {@link Finding.Suspected#state}, or {@link Finding#NO_STATE}
+ * @param position null if no history has been read
+ * @param isDuplicate whether an equal write with the same driver timestamp had run
+ * @param mayAwaitResponse whether the driver may not have handled the response to a recent equal write. It then retries even a
+ *     speculative copy of that write.
+ */
+record Challenge(int state, @Nullable HistoryPosition position, boolean isDuplicate, boolean mayAwaitResponse) {
+    static final Challenge WITHOUT_HISTORY = new Challenge(Finding.NO_STATE, null, false, false);
+
+    static Challenge of(Finding.Suspected finding, boolean mayAwaitResponse) {
+        return new Challenge(
+                finding.state(),
+                finding.getPosition(),
+                Suspicion.DUPLICATE.isIn(finding.suspicions()),
+                mayAwaitResponse);
+    }
+
+    static Challenge of(Finding.ConditionFailed failure) {
+        return new Challenge(
+                Finding.NO_STATE,
+                new HistoryPosition(failure.winner().sequence() + 1, failure.commitMicros()),
+                false,
+                false);
+    }
+}

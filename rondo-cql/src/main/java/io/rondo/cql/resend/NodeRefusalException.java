@@ -1,0 +1,24 @@
+package io.rondo.cql.resend;
+
+import com.datastax.oss.protocol.internal.ProtocolConstants.ErrorCode;
+import io.rondo.cql.CqlException;
+import io.rondo.cql.driver.Driver;
+import io.rondo.cql.driver.DriverTrait;
+
+/** An {@code IsBootstrapping} error in place of {@code Unavailable}, which would use the only retry that a challenge needs. */
+public final class NodeRefusalException extends CqlException {
+    private NodeRefusalException(String message) {
+        super(ErrorCode.IS_BOOTSTRAPPING, message);
+    }
+
+    /**
+     * The error with which this node sends a request of {@code driver} to another one.
+     *
+     * @param mayBeChallenged whether the request may be a write without a request ID
+     */
+    public static CqlException create(Driver driver, boolean mayBeChallenged, String message) {
+        return mayBeChallenged && driver.has(DriverTrait.COUNTS_NO_RETRY_AFTER_BOOTSTRAPPING)
+                ? new NodeRefusalException(message)
+                : CqlException.unavailable(message);
+    }
+}
