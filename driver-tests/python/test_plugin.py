@@ -7,7 +7,7 @@ import time
 import unittest
 import uuid
 from concurrent.futures import ThreadPoolExecutor
-from typing import Any
+from typing import Any, ClassVar
 from unittest.mock import patch
 
 from cassandra import InvalidRequest, WriteTimeout
@@ -194,6 +194,7 @@ class SessionTest(PluginTestCase):
 
 class Player(Model):
     __keyspace__ = KEYSPACE
+    __options__: ClassVar = {"gc_grace_seconds": 3600, "bloom_filter_fp_chance": 0.1, "speculative_retry": "NONE"}
     name = columns.Text(primary_key=True)
     badges = columns.List(columns.Text)
 
@@ -204,7 +205,9 @@ class CqlengineTest(PluginTestCase):
         session.row_factory = dict_factory
         connection.register_connection("default", session=session, default=True)
         with patch.dict(os.environ, CQLENG_ALLOW_SCHEMA_MANAGEMENT="1"):
-            management.sync_table(Player)
+            # An application does this at each start.
+            for _ in range(2):
+                management.sync_table(Player)
         name = "fault:late:"
 
         Player.if_not_exists().create(name=name)

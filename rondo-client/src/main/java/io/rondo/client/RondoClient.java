@@ -158,13 +158,14 @@ public final class RondoClient implements AutoCloseable {
                 context, RequestIds.attachId(write.statement(), write.id().requestId(), "request-token", token));
     }
 
-    /** The status is also APPLIED after an ELSE branch, so only the stored result tells whether the IF was true. */
+    /** Like a status query, it has no deadline: the query between two attempts fails once the majority is lost. */
     private CompletionStage<WriteResult> fetchStoredResult(Write write) {
-        return createRequest(write)
-                .start()
-                .exceptionallyCompose(
-                        error -> failedFuture(new UnknownOutcomeException(write.id(), AttemptErrors.unwrap(error))))
-                .thenApply(RondoClient::createResult);
+        return createRequest(write).start().thenApply(RondoClient::createResult).exceptionallyCompose(wrappedError -> {
+            Throwable error = AttemptErrors.unwrap(wrappedError);
+            return AttemptErrors.isRetryable(error)
+                    ? getOutcome(write).thenCompose(status -> fetchStoredResult(write))
+                    : failedFuture(new UnknownOutcomeException(write.id(), error));
+        });
     }
 
     private static WriteResult createResult(AsyncResultSet result) {
@@ -184,7 +185,7 @@ public final class RondoClient implements AutoCloseable {
         }
         return getOutcome(write).thenCompose(status -> switch (status) {
             case APPLIED ->
-                Statements.mayHaveElseBranch(write.statement())
+                Statements.needsStoredResult(write.statement())
                         ? fetchStoredResult(write)
                         : completedFuture(new WriteResult(true, List.of()));
             // A rejection such as an arithmetic overflow also has this status, and is the better answer.

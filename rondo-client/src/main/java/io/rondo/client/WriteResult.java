@@ -8,6 +8,6 @@ import java.util.List;
  *
  * @param applied false if a condition of the write was false, or a status query found that its evaluation had failed
  * @param rows the server's result rows, such as the current values after a failed condition; empty if the write has no
- *     result rows or the outcome came from a status query
+ *     result rows or a status query found that it was not applied
  */
 public record WriteResult(boolean applied, List<Row> rows) {}

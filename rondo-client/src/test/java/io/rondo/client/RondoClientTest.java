@@ -36,6 +36,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RondoClientTest {
     private static final SimpleStatement UPDATE =
@@ -235,6 +236,23 @@ class RondoClientTest {
 
         assertThatThrownBy(() -> client.write(write)).isInstanceOf(InvalidQueryException.class);
         assertThat(cluster.requests).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"DELETE returning owner", "BEGIN TRANSACTION LET a = (SELECT *); SELECT a.owner"})
+    void fetchesTheRowsOfAnAppliedWriteAlthoughTheFirstFetchTimesOut(String query) {
+        client = RondoClient.create(session, SHORT_TIMEOUT);
+        cluster.handler = replyWithStatus(
+                "APPLIED",
+                request -> request.reply(
+                        cluster.requests.stream().filter(Request::isStatusQuery).count() >= 2
+                                ? createRow(Cell.ofText("owner", "ann"))
+                                : WRITE_TIMEOUT));
+
+        WriteResult result = client.write(client.newWrite(UPDATE.setQuery(query)));
+
+        assertThat(result.applied()).isTrue();
+        assertThat(result.rows()).hasSize(1);
     }
 
     @Test

@@ -3,6 +3,7 @@ package io.rondo.cql.driver;
 import static io.rondo.cql.driver.DriverTrait.AWAITS_SCHEMA_REFRESH;
 import static io.rondo.cql.driver.DriverTrait.BINDS_FIELDS_BY_NAME;
 import static io.rondo.cql.driver.DriverTrait.COUNTS_NO_RETRY_AFTER_BOOTSTRAPPING;
+import static io.rondo.cql.driver.DriverTrait.COUNTS_RETRIES_ACROSS_PAGES;
 import static io.rondo.cql.driver.DriverTrait.DECODES_BY_PREPARED_COLUMNS;
 import static io.rondo.cql.driver.DriverTrait.FAILS_ON_UNAVAILABLE_PREPARE;
 import static io.rondo.cql.driver.DriverTrait.FORGETS_PREPARED_TEXT;
@@ -60,6 +61,7 @@ public enum DriverFamily {
             RESENDS_ANY_WRITE,
             RETRIES_ABANDONED_REQUEST,
             RETRIES_BATCH_LOG_TIMEOUT,
+            COUNTS_RETRIES_ACROSS_PAGES,
             SKIPS_BOOTSTRAPPING_NODES,
             REQUIRES_SAME_PREPARED_ID,
             BINDS_FIELDS_BY_NAME),

@@ -30,6 +30,8 @@ public enum DriverTrait {
     SKIPS_BOOTSTRAPPING_NODES,
     /** Its retry policy still takes that request for a first attempt. */
     COUNTS_NO_RETRY_AFTER_BOOTSTRAPPING,
+    /** It retries {@code Unavailable} once for all pages of a read together, and {@code IsBootstrapping} on every node. */
+    COUNTS_RETRIES_ACROSS_PAGES,
     /** It abandons a request after 2 s, where others wait for 10 s or more. */
     HAS_SHORT_TIMEOUT,
     /** It prefers the replica with fewer requests in flight, so prompt refusals attract it. */

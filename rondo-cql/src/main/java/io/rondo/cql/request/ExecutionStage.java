@@ -56,6 +56,7 @@ record ExecutionStage(
             throw NodeRefusalException.create(
                     request.getSession().getDriver(),
                     attempt.getPlanned().isWrite() && !request.hasRequestId(),
+                    request.getFrame().hasPagingState(),
                     "This node sheds its clients, because " + impairment + "; nothing was applied");
         }
         attempt.markRunning();

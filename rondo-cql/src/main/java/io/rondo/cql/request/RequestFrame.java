@@ -32,4 +32,8 @@ public record RequestFrame(
             default -> null;
         };
     }
+
+    public boolean hasPagingState() {
+        return message instanceof StatementMessage statement && statement.pagingState != null;
+    }
 }

@@ -77,6 +77,14 @@ public record Partition(long token, byte[] prefix) {
                 : NO_TABLE;
     }
 
+    /** The key that the table row at {@code key} would have in the table {@code tableId}. */
+    public static byte[] replaceTableId(byte[] key, int tableId) {
+        ByteReader reader = new ByteReader(key, TABLE_ID_OFFSET);
+        reader.readVarint();
+        byte[] suffix = reader.readRaw(reader.getRemaining());
+        return Writers.releaseToArray(startKey(Keys.getToken(key), tableId).writeRaw(suffix));
+    }
+
     /** The common prefix of the keys of one table in one token. */
     public static byte[] getTablePrefix(long token, int tableId) {
         return Writers.releaseToArray(startKey(token, tableId));

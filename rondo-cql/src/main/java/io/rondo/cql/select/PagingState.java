@@ -4,6 +4,7 @@ import io.rondo.cql.CqlException;
 import io.rondo.cql.bytes.Writers;
 import io.rondo.cql.row.Partition;
 import io.rondo.protocol.bytes.ByteReader;
+import java.util.function.IntPredicate;
 
 /**
  * Where the previous page ended. It comes from the client, so it only ever narrows what the statement selects.
@@ -16,15 +17,26 @@ record PagingState(byte[] lastKey, int returnedCount, int partitionReturnedCount
     private static final int FORMAT_VERSION = 1;
 
     static PagingState decode(byte[] encoded, int tableId) {
+        return decode(encoded, tableId, _ -> false);
+    }
+
+    /** A state with a table ID that matches {@code isFormerId} continues at the same primary key of {@code tableId}. */
+    static PagingState decode(byte[] encoded, int tableId, IntPredicate isFormerId) {
         try {
             ByteReader reader = new ByteReader(encoded);
             if (reader.readByte() == FORMAT_VERSION) {
                 PagingState state = new PagingState(reader.readBytes(), reader.readVarint(), reader.readVarint());
-                if (Partition.getTableId(state.lastKey) == tableId
+                int stateTableId = Partition.getTableId(state.lastKey);
+                if ((stateTableId == tableId || isFormerId.test(stateTableId))
                         && state.getPartition().contains(state.lastKey)
                         && state.returnedCount >= 0
                         && state.partitionReturnedCount >= 0) {
-                    return state;
+                    return stateTableId == tableId
+                            ? state
+                            : new PagingState(
+                                    Partition.replaceTableId(state.lastKey, tableId),
+                                    state.returnedCount,
+                                    state.partitionReturnedCount);
                 }
             }
             throw createError();
@@ -35,8 +47,7 @@ record PagingState(byte[] lastKey, int returnedCount, int partitionReturnedCount
 
     /** Not a protocol error: the Python driver would close the connection, and resend the other writes on it. */
     static CqlException createError() {
-        return CqlException.invalid(
-                "The paging state is not from this statement, or the table has since been truncated or dropped");
+        return CqlException.invalid("The paging state is not from this statement");
     }
 
     Partition getPartition() {

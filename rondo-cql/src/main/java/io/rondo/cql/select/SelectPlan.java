@@ -35,9 +35,17 @@ public final class SelectPlan implements Plan {
     public void execute(Execution execution) {
         Bindings bindings = new Bindings(execution, 0);
         byte[] encodedState = execution.getCaller().getPagingState();
+        // TRUNCATE gives the table another ID, and a read continues in the rows that were written since.
         PagingState state = encodedState == null
                 ? null
-                : PagingState.decode(encodedState, query.layout().table().id());
+                : PagingState.decode(
+                        encodedState,
+                        query.layout().table().id(),
+                        id -> execution
+                                .getCluster()
+                                .getSchema()
+                                .getRetiredTableIds()
+                                .test(id));
         BoundQuery bound =
                 BoundQuery.bind(query, bindings, execution.getCaller().getPageSize(), state);
         if (query.where().namesPartitions()) {

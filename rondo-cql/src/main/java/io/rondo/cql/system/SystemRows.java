@@ -122,7 +122,7 @@ final class SystemRows {
                 type.fieldTypes().stream().map(DataType::toString).toList());
     }
 
-    /** Drivers read the maps without a null check. */
+    /** Drivers read the maps without a null check, and cqlengine refuses an option without a value. The tuning options have no effect. */
     private static Map<String, Object> describeTable(Table table) {
         boolean hasCounters = table.columns().stream().anyMatch(column -> column.type() == NativeType.COUNTER);
         return Map.ofEntries(
@@ -136,7 +136,18 @@ final class SystemRows {
                 Map.entry("caching", Map.of()),
                 Map.entry("compaction", Map.of()),
                 Map.entry("compression", Map.of()),
-                Map.entry("extensions", Map.of()));
+                Map.entry("extensions", Map.of()),
+                Map.entry("additional_write_policy", "99p"),
+                Map.entry("bloom_filter_fp_chance", 0.01),
+                Map.entry("crc_check_chance", 1.0),
+                Map.entry("dclocal_read_repair_chance", 0.0),
+                Map.entry("gc_grace_seconds", 864_000),
+                Map.entry("max_index_interval", 2048),
+                Map.entry("memtable_flush_period_in_ms", 0),
+                Map.entry("min_index_interval", 128),
+                Map.entry("read_repair", "BLOCKING"),
+                Map.entry("read_repair_chance", 0.0),
+                Map.entry("speculative_retry", "99p"));
     }
 
     private static Map<String, Object> describeColumn(String keyspace, String table, Column column) {

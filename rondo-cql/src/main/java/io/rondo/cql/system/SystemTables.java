@@ -95,6 +95,7 @@ public final class SystemTables {
         return switch (value) {
             case String text -> new Literal(Literal.Kind.STRING, text);
             case Integer _, Long _ -> new Literal(Literal.Kind.INTEGER, value.toString());
+            case Double number -> new Literal(Literal.Kind.FLOAT, number.toString());
             case Boolean flag -> new Literal(Literal.Kind.BOOLEAN, flag.toString());
             case UUID uuid -> new Literal(Literal.Kind.UUID, uuid.toString());
             case byte[] bytes -> new Literal(Literal.Kind.BLOB, HexFormat.of().formatHex(bytes));

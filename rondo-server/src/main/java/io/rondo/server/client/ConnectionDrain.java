@@ -83,6 +83,7 @@ final class ConnectionDrain {
                                 prefersIdleReplica
                                         && frame.requestId() == null
                                         && !(frame.message() instanceof Prepare),
+                                frame.hasPagingState(),
                                 "This node is closing the connection; nothing was applied"));
     }
 

@@ -141,7 +141,7 @@ class SchemaChangeTest {
         client.query("INSERT INTO ks.t (k) VALUES (2)");
         ByteBuffer pagingState = ((Rows) scanOneRow(null)).getMetadata().pagingState;
         client.query("TRUNCATE ks.t");
-        assertError(scanOneRow(pagingState), ErrorCode.INVALID, "truncated");
+        assertThat(((Rows) scanOneRow(pagingState)).getData()).isEmpty();
     }
 
     private Message scanOneRow(ByteBuffer pagingState) throws IOException {
