@@ -101,6 +101,10 @@ final class BindingDigest {
 
     private void addOperand(Operation operation) {
         DataType type = operation.type();
+        if (operation.computedKey() != null) {
+            // The key follows from stored values.
+            return;
+        }
         if (operation.kind() == Operation.Kind.SET_ELEMENT) {
             byte[] key = requireNonNull(operation.key());
             addValue(Elements.getKeyType(type), ByteView.of(key));
