@@ -62,7 +62,7 @@ final class ColumnEditor {
     /** @throws io.rondo.cql.CqlException if {@code operation} is undefined for the current cells */
     void applyOperation(Operation operation, long timestampMicros, Mutation.Update update) {
         columnId = operation.columnId();
-        long ageMicros = update.hasExactTtl() ? 0 : update.ttlExcessMicros();
+        long ageMicros = update.hasRulesOfRelease08() ? 0 : update.ttlExcessMicros();
         writeMicros = Timestamp.toClusterMicros(timestampMicros) - ageMicros;
         int ttlSeconds = columnId == Cell.EXACT_CLUSTERING
                 ? 0

@@ -13,14 +13,15 @@ public sealed interface Mutation {
 
     // Release 0.7.0 ignores the following flags.
     int CONTINUES_STATEMENT = 4;
-    int HAS_EXACT_TTL = 8;
+    int HAS_RULES_OF_RELEASE_0_8 = 8;
     int READS_ROWS = 16;
 
     /**
      * Changes cells of the row at {@code rowIndex} of {@link WriteProgram#rows}. Without operations, it only locates that row.
      *
      * @param computedTtl replaces {@code ttlSeconds} if that depends on stored values
-     * @param hasExactTtl whether {@code ttlExcessMicros} shortens the TTL of the cells. Release 0.7.0 dates them back instead.
+     * @param hasRulesOfRelease08 whether {@code ttlExcessMicros} shortens the TTL of the cells, and the entries of map literals count as
+     *     {@link AssignedElements}. Release 0.7.0 dates the cells back instead, and ignores those entries.
      * @param continuesStatement whether this update and the previous one read the same state, which shows neither of them
      * @param ttlExcessMicros by which {@code ttlSeconds} would extend the lifetime that {@code computedTtl} keeps. It is not encoded.
      */
@@ -29,7 +30,7 @@ public sealed interface Mutation {
             int ttlSeconds,
             List<Operation> operations,
             @Nullable Operand computedTtl,
-            boolean hasExactTtl,
+            boolean hasRulesOfRelease08,
             boolean continuesStatement,
             long ttlExcessMicros)
             implements Mutation {
@@ -38,7 +39,7 @@ public sealed interface Mutation {
         }
 
         public Update markAsContinuation() {
-            return new Update(rowIndex, ttlSeconds, operations, computedTtl, hasExactTtl, true, 0);
+            return new Update(rowIndex, ttlSeconds, operations, computedTtl, hasRulesOfRelease08, true, 0);
         }
     }
 
@@ -66,7 +67,7 @@ public sealed interface Mutation {
                 Operand computedTtl = update.computedTtl();
                 writer.writeByte(IS_UPDATE
                                 | (computedTtl == null ? 0 : IS_COMPUTED)
-                                | (update.hasExactTtl() ? HAS_EXACT_TTL : 0)
+                                | (update.hasRulesOfRelease08() ? HAS_RULES_OF_RELEASE_0_8 : 0)
                                 | (update.continuesStatement() ? CONTINUES_STATEMENT : 0))
                         .writeVarint(update.rowIndex())
                         .writeVarint(update.ttlSeconds())
@@ -95,7 +96,7 @@ public sealed interface Mutation {
                         reader.readVarint(),
                         reader.readList(Operation::read),
                         isComputed ? Operand.read(reader) : null,
-                        (flags & HAS_EXACT_TTL) != 0,
+                        (flags & HAS_RULES_OF_RELEASE_0_8) != 0,
                         (flags & CONTINUES_STATEMENT) != 0,
                         0)
                 : new Delete(

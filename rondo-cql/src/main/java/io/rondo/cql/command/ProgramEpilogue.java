@@ -15,12 +15,14 @@ import org.jspecify.annotations.Nullable;
  * @param constraints hold for every row that the program writes
  * @param firstRows are shown if a condition fails
  * @param feedTables null unless the program writes a table with a change feed
+ * @param resultEstimate null unless the program selects rows, and until every node runs release 0.8.0
  */
 public record ProgramEpilogue(
         List<RowConstraints> constraints,
         @Nullable ReturnedRows returnedRows,
         List<FirstRow> firstRows,
-        @Nullable FeedTables feedTables) {
+        @Nullable FeedTables feedTables,
+        @Nullable ResultEstimate resultEstimate) {
     /**
      * The first clustered row of the partition whose static row is at {@code staticRowIndex}.
      *
@@ -42,13 +44,17 @@ public record ProgramEpilogue(
                         (output, each) ->
                                 output.writeVarint(each.staticRowIndex()).writeBoolean(each.needsMarker()));
         FeedTables.writeNullable(feedTables, writer);
+        if (resultEstimate != null) {
+            resultEstimate.write(writer);
+        }
     }
 
-    static ProgramEpilogue read(ByteReader reader) {
+    static ProgramEpilogue read(ByteReader reader, boolean hasResultEstimate) {
         return new ProgramEpilogue(
                 reader.readList(RowConstraints::read),
                 reader.readNullable(ReturnedRows::read),
                 reader.readList(input -> new FirstRow(input.readVarint(), input.readBoolean())),
-                FeedTables.readNullable(reader));
+                FeedTables.readNullable(reader),
+                hasResultEstimate ? ResultEstimate.read(reader) : null);
     }
 }

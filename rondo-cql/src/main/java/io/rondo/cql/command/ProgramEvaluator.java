@@ -231,6 +231,10 @@ final class ProgramEvaluator {
         if (!isComplete || writer.getLength() > Limits.MAX_REQUEST_BYTES) {
             throw invalid("The rows that the request returns exceed its size limit; nothing was applied");
         }
+        ResultEstimate estimate = program.findResultEstimate();
+        if (estimate != null) {
+            estimate.checkSize(selection.spans(), workspace, initialRows);
+        }
         return writer.toArray();
     }
 

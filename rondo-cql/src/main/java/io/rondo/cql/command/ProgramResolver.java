@@ -12,21 +12,16 @@ import io.rondo.cql.row.RowEncoder;
 import io.rondo.cql.row.StoredRow;
 import io.rondo.cql.type.DataType;
 import io.rondo.cql.type.Elements;
-import io.rondo.cql.type.NanValues;
-import io.rondo.cql.type.OrderedEncoding;
 import io.rondo.protocol.api.Workspace;
 import io.rondo.protocol.bytes.ByteView;
 import io.rondo.protocol.bytes.ByteWriter;
 import io.rondo.protocol.ring.ClockGaps;
 import io.rondo.protocol.row.Span;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,8 +31,6 @@ import org.jspecify.annotations.Nullable;
 final class ProgramResolver {
     /** A row with only one column, after {@code actionCount} actions on that row. */
     private record ColumnState(StoredRow row, int actionCount, int byteCount) {}
-
-    private record ElementId(int columnId, ByteBuffer orderedKey) {}
 
     private final WriteProgram program;
     private final ProgramLogic logic;
@@ -242,8 +235,11 @@ final class ProgramResolver {
     private Mutation.Update resolveUpdate(Mutation.Update update, List<Operation> keyOperations) {
         List<Operation> operations = new ArrayList<>(update.operations().size() + 1);
         operations.addAll(keyOperations);
-        Set<ElementId> assignedElements = new HashSet<>();
+        AssignedElements assignedElements = new AssignedElements(rows);
         for (Operation operation : update.operations()) {
+            if (update.hasRulesOfRelease08()) {
+                assignedElements.addLiterals(operation);
+            }
             operations.add(resolveOperation(operation, assignedElements));
         }
         Operand computedTtl = update.computedTtl();
@@ -255,12 +251,12 @@ final class ProgramResolver {
         int ttlSeconds = ttl == null ? 0 : Limits.checkTtl(ttl.toLong());
         long excessMicros = ttlSeconds == 0 || ttlSource == null
                 ? 0
-                : CellTime.computeExcessMicros(ttlSource, update.hasExactTtl(), rows);
+                : CellTime.computeExcessMicros(ttlSource, update.hasRulesOfRelease08(), rows);
         return new Mutation.Update(
-                update.rowIndex(), ttlSeconds, operations, null, update.hasExactTtl(), false, excessMicros);
+                update.rowIndex(), ttlSeconds, operations, null, update.hasRulesOfRelease08(), false, excessMicros);
     }
 
-    private Operation resolveOperation(Operation operation, Set<ElementId> assignedElements) {
+    private Operation resolveOperation(Operation operation, AssignedElements assignedElements) {
         DataType type = operation.type();
         Operand operand = operation.operand();
         Operand computedKey = operation.computedKey();
@@ -269,16 +265,7 @@ final class ProgramResolver {
             if (key == null) {
                 throw invalid("The computed index or key of an element is null; nothing was applied");
             }
-            DataType keyType = Elements.getKeyType(type);
-            Limits.checkValueSize(keyType, key);
-            rows.getSteps().addKey(key.length);
-            NanValues.checkSortKey(keyType, key);
-            ElementId element =
-                    new ElementId(operation.columnId(), ByteBuffer.wrap(OrderedEncoding.encode(keyType, key)));
-            // Both assignments start from the value before the statement, so a credit would replace a debit.
-            if (!assignedElements.add(element) && operand.isComputed()) {
-                throw invalid("One statement assigns the same element twice; nothing was applied");
-            }
+            assignedElements.addElement(operation.columnId(), type, key, operand);
         }
         if (operand.isComputed()) {
             byte[] value = evaluateAndRetain(operand);

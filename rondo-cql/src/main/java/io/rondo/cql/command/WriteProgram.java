@@ -36,6 +36,7 @@ public record WriteProgram(
     private static final int ALWAYS_RETURNS_ROWS = 1;
     private static final int HAS_RESULT_CONTEXT = 2;
     private static final int HAS_EPILOGUE = 4;
+    private static final int HAS_RESULT_ESTIMATE = 8;
     private static final int HAS_LOGIC = 0x40;
 
     /** A program that only fails with {@code error}. */
@@ -85,6 +86,11 @@ public record WriteProgram(
         return epilogue == null ? null : epilogue.feedTables();
     }
 
+    @Nullable
+    ResultEstimate findResultEstimate() {
+        return epilogue == null ? null : epilogue.resultEstimate();
+    }
+
     /** A feed has the same limit for the rows that are deleted by computed keys as for others. */
     int getMaxLocatedBytes() {
         FeedTables feedTables = findFeedTables();
@@ -104,6 +110,7 @@ public record WriteProgram(
         selection.write(writer.writeByte((alwaysReturnsRows ? ALWAYS_RETURNS_ROWS : 0)
                 | (resultContext == null ? 0 : HAS_RESULT_CONTEXT)
                 | (epilogue == null ? 0 : HAS_EPILOGUE)
+                | (findResultEstimate() == null ? 0 : HAS_RESULT_ESTIMATE)
                 | (logic == null ? 0 : HAS_LOGIC)));
         if (resultContext != null) {
             writer.writeBytes(resultContext);
@@ -132,6 +139,6 @@ public record WriteProgram(
                 null,
                 (flags & HAS_RESULT_CONTEXT) == 0 ? null : reader.readBytes(),
                 (flags & HAS_LOGIC) == 0 ? null : ProgramLogic.read(reader),
-                (flags & HAS_EPILOGUE) == 0 ? null : ProgramEpilogue.read(reader));
+                (flags & HAS_EPILOGUE) == 0 ? null : ProgramEpilogue.read(reader, (flags & HAS_RESULT_ESTIMATE) != 0));
     }
 }

@@ -58,7 +58,7 @@ record BoundQuery(
         return Math.max(1, query.where().namesPartitions() ? Math.min(remaining, perPartitionLimit) : remaining);
     }
 
-    private static int bindLimit(@Nullable Term limit, Bindings bindings) {
+    static int bindLimit(@Nullable Term limit, Bindings bindings) {
         byte[] value = limit == null ? Execution.UNSET : limit.evaluateOrUnset(bindings);
         if (Term.isUnset(value)) {
             return Integer.MAX_VALUE;

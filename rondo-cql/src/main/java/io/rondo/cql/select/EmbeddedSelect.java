@@ -2,8 +2,11 @@ package io.rondo.cql.select;
 
 import static io.rondo.cql.CqlException.invalid;
 
+import io.rondo.cql.command.ResultEstimate;
 import io.rondo.cql.plan.Result;
 import io.rondo.cql.row.Limits;
+import io.rondo.cql.schema.Column;
+import io.rondo.cql.schema.Table;
 import io.rondo.cql.syntax.DataStatement;
 import io.rondo.cql.syntax.Expression;
 import io.rondo.cql.term.Bindings;
@@ -18,6 +21,7 @@ import java.util.function.Function;
 /** The SELECT of a transaction, whose rows the transaction's command reads. */
 public final class EmbeddedSelect {
     private final Query query;
+    private final int[] cellColumnIds;
 
     public EmbeddedSelect(TermCompiler compiler, DataStatement.Select select) {
         query = Query.compile(compiler, select, false);
@@ -28,6 +32,12 @@ public final class EmbeddedSelect {
         if (!select.selectors().stream().allMatch(selector -> selector.expression() instanceof Expression.Identifier)) {
             throw invalid("The SELECT of a transaction can only select plain columns");
         }
+        Table table = query.layout().table();
+        cellColumnIds = Selection.getSelectors(select, table).stream()
+                .map(selector -> table.getColumn(((Expression.Identifier) selector.expression()).name()))
+                .filter(column -> !column.isPrimaryKey())
+                .mapToInt(Column::id)
+                .toArray();
     }
 
     public List<ColumnSpec> getResultColumns() {
@@ -47,6 +57,15 @@ public final class EmbeddedSelect {
         return PartitionSpans.bindSpans(query, bindings, null).stream()
                 .map(span -> PartitionSpans.limit(span, query.isReversed(), Span.UNLIMITED, Limits.MAX_REQUEST_BYTES))
                 .toList();
+    }
+
+    /** Describes the rows that this statement is certain to return, from {@code spanCount} of {@link #bindSpans}. */
+    public ResultEstimate.Select bindEstimate(Bindings bindings, int spanCount) {
+        int rowLimit = Math.min(
+                BoundQuery.bindLimit(query.limit(), bindings),
+                BoundQuery.bindLimit(query.perPartitionLimit(), bindings));
+        boolean dropsRows = query.groupKey() != null || query.where().findFilteredColumn() != null;
+        return new ResultEstimate.Select(spanCount, dropsRows ? 0 : rowLimit, cellColumnIds);
     }
 
     /**

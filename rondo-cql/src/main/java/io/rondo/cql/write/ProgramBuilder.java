@@ -15,6 +15,7 @@ import io.rondo.cql.command.Operation;
 import io.rondo.cql.command.ProgramEpilogue;
 import io.rondo.cql.command.ProgramLogic;
 import io.rondo.cql.command.ReadCommand;
+import io.rondo.cql.command.ResultEstimate;
 import io.rondo.cql.command.ReturnedRows;
 import io.rondo.cql.command.RowConstraints;
 import io.rondo.cql.command.RowLocator;
@@ -68,6 +69,8 @@ final class ProgramBuilder implements Bindings.ErrorCollector {
     private int locatedRowCount;
     private boolean needsLogic;
     private final List<Span> selection = new ArrayList<>();
+    private final List<ResultEstimate.Select> estimatedSelects = new ArrayList<>();
+    private int resultColumnCount;
     private @Nullable CqlException firstError;
 
     /** A lower bound on the encoded size of the program. */
@@ -197,8 +200,8 @@ final class ProgramBuilder implements Bindings.ErrorCollector {
                 addComputedPart(computedKey::write);
             }
         }
-        boolean hasExactTtl = computedTtl != null && getFeatureLevel().supportsRelease08();
-        addMutation(new Mutation.Update(rowIndex, ttlSeconds, operations, computedTtl, hasExactTtl, false, 0));
+        boolean hasRulesOfRelease08 = needsLogic && getFeatureLevel().supportsRelease08();
+        addMutation(new Mutation.Update(rowIndex, ttlSeconds, operations, computedTtl, hasRulesOfRelease08, false, 0));
     }
 
     /** Makes the updates from {@code startIndex} on read the state before all of them. */
@@ -254,8 +257,16 @@ final class ProgramBuilder implements Bindings.ErrorCollector {
         return returnedValues.size();
     }
 
+    void setResultColumnCount(int columnCount) {
+        resultColumnCount = columnCount;
+    }
+
     /** Returns the index of the first of {@code spans} in the selection. */
-    int addSelection(List<Span> spans) {
+    int addSelection(List<Span> spans, ResultEstimate.Select estimate) {
+        if (getFeatureLevel().supportsRelease08()) {
+            addPart(estimate.columnIds().length);
+            estimatedSelects.add(estimate);
+        }
         for (Span span : spans) {
             addToken(span.getFirstToken());
             addPart(span.start().length + getLength(span.end()));
@@ -318,7 +329,11 @@ final class ProgramBuilder implements Bindings.ErrorCollector {
     }
 
     private @Nullable ProgramEpilogue drainEpilogue() {
-        if (constraints.isEmpty() && returnedRows.isEmpty() && firstRows.isEmpty() && feedTableIds.isEmpty()) {
+        if (constraints.isEmpty()
+                && returnedRows.isEmpty()
+                && firstRows.isEmpty()
+                && feedTableIds.isEmpty()
+                && estimatedSelects.isEmpty()) {
             return null;
         }
         ProgramEpilogue epilogue = new ProgramEpilogue(
@@ -333,7 +348,8 @@ final class ProgramBuilder implements Bindings.ErrorCollector {
                                         .getCluster()
                                         .getSchema()
                                         .fenceVersion(),
-                                getFeatureLevel().supportsRelease08()));
+                                getFeatureLevel().supportsRelease08()),
+                estimatedSelects.isEmpty() ? null : new ResultEstimate(resultColumnCount, drain(estimatedSelects)));
         feedTableIds.clear();
         constraints.clear();
         return epilogue;

@@ -40,7 +40,7 @@ sealed interface TransactionOutput {
         public Function<CommandResult, Result> bind(
                 Bindings writeBindings, Bindings queryBindings, ProgramBuilder program) {
             List<Span> spans = select.bindSpans(queryBindings);
-            int startIndex = program.addSelection(spans);
+            int startIndex = program.addSelection(spans, select.bindEstimate(queryBindings, spans.size()));
             if (spans.isEmpty()) {
                 select.getWhereClause()
                         .bindPartitions(queryBindings)

@@ -100,6 +100,7 @@ final class TransactionResult {
     /** See {@link TransactionOutput#bind}. */
     Function<CommandResult, Result> bind(Bindings writeBindings, Bindings queryBindings, ProgramBuilder program) {
         List<Function<CommandResult, Result>> formatters = new ArrayList<>(outputs.size());
+        program.setResultColumnCount(columns.size());
         outputs.forEach(output -> formatters.add(output.bind(writeBindings, queryBindings, program)));
         return formatters.size() == 1 && !isConditional()
                 ? formatters.getFirst()

@@ -86,11 +86,13 @@ final class Comparison {
         Verdict verdict;
         try {
             byte[] requestId = Values.ofUuid(session.createRequestId());
+            Plan plan = session.prepare(request.toString());
+            if (random.nextInt(8) == 0) {
+                // The comparison then sees the result of a resend, and the effects of both attempts.
+                session.execute(plan, Integer.MAX_VALUE, null, requestId);
+            }
             verdict = compareResult(
-                    request,
-                    expected,
-                    decodeRows(
-                            session.execute(session.prepare(request.toString()), Integer.MAX_VALUE, null, requestId)));
+                    request, expected, decodeRows(session.execute(plan, Integer.MAX_VALUE, null, requestId)));
         } catch (CqlException e) {
             verdict = Verdict.ERROR;
             if (!isUpgradeComplete && e.getMessage().contains(UPGRADE_ERROR)) {

@@ -87,6 +87,30 @@ final class EvaluationOrderTest {
                                 APPLY BATCH""".formatted(assignments, condition)).getFirst()).startsWith(String.valueOf(isApplied));
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "m = m + {%1$s}, m[%2$s] = m[%2$s] + 10",
+                "m[1] = m[1] - 10, m = m + {%2$s: m[%2$s] + 10}",
+                "m = m + {%1$s} + {%2$s: m[%2$s] + 10}",
+                "m = m + {%1$s, %2$s: m[%2$s] + 10}",
+                "m = {%1$s, %2$s: m[%2$s] + 10}",
+                "nested[0] = {%1$s, %2$s: m[%2$s] + 10}",
+                "nested = {0: {%1$s, %2$s: m[%2$s] + 10}}"
+            })
+    void mapLiteralCannotComputeAnElementTwice(String assignments) {
+        session.define(
+                "CREATE TABLE purses (k int PRIMARY KEY, m map<int, int>, nested map<int, frozen<map<int, int>>>)");
+        write("INSERT INTO purses (k, m) VALUES (1, {1: 100, 2: 100})");
+        String transfer = "UPDATE purses SET " + assignments + " WHERE k = 1";
+        for (String sameKey : List.of("1", "k")) {
+            assertThatThrownBy(() -> write(transfer.formatted("1: m[1] - 10", sameKey)))
+                    .hasMessageContaining("same element twice");
+        }
+        write(transfer.formatted("1: m[1] - 10", "2"));
+        assertThat(session.run("SELECT m, nested FROM purses").getFirst()).contains("{'1': 90, '2': 110}");
+    }
+
     @Test
     void keptTtlHasANewWriteTimeAndTheOldExpiryTime() {
         long firstMicros = Long.parseLong(selectSlot("writetime(stored)"));
