@@ -111,6 +111,8 @@
         <configuration>
           <systemPropertyVariables>
             <rondo.home>${project.basedir}/..</rondo.home>
+            <junit.jupiter.tempdir.cleanup.mode.default>on_success</junit.jupiter.tempdir.cleanup.mode.default>
+            <junit.jupiter.tempdir.factory.default>io.rondo.cli.TestDirectoryFactory</junit.jupiter.tempdir.factory.default>
           </systemPropertyVariables>
         </configuration>
         <executions>
