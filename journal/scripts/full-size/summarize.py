@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Usage: summarize.py RESULTS_DIRECTORY START_EPOCH_SECOND
+"""Usage: summarize.py RESULTS_DIRECTORY START_EPOCH_SECOND LOST_NODE_INDEX
 
 Prints the figures of a run of run-machine. RESULTS_DIRECTORY has each machine's output directory, whose name ends with its index.
 A triple is the median machine, the 90th percentile and the last one.
@@ -163,7 +163,7 @@ def main() -> None:
               f"{sum(len(rows) > index for rows in floors)} replica sets")
     founded = min(machine["founded"] for machine in events.values() if "founded" in machine)
     print("founders healthy after init, s:", format_triple(events[name].get("node_healthy", 1e6) - founded for name in founder_names))
-    print("preload, s:", format_triple(events[name].get("preload_exited_0", 1e6) - events[name]["preload_started"] for name in logs["main"]))
+    print("preload, s:", format_triple(events[name]["preload_exited_0"] - events[name]["preload_started"] for name in logs["main"] if "preload_exited_0" in events[name]))
     print("joiners healthy, s:", format_triple(events[name].get("node_healthy", 1e6) - events[name]["node_started"] for name in node_names if name not in founder_names))
     print("GB of rows:", format_triple((2.5 * sum_samples(samples[name], range(50, 60))["row_disk_bytes"] / 1e9 for name in founder_names), 2))
 
@@ -174,7 +174,7 @@ def main() -> None:
     last_second = min(max(second for _, second in log) for log in logs["main"].values())
     ramp_second = round(statistics.median(min(second for _, second in log) for log in logs["ramp"].values()))
     phases = {"alone": range(55, 85), "with trades": range(110, 128), "drop": get_measured_seconds("drop"), "market": get_measured_seconds("market"),
-              "node lost": range(215, 240), "node returns": range(240, 270), "joins": range(275, last_second), "overload": range(ramp_second + 55, ramp_second + 85)}
+              "node lost": range(220, 245), "node returns": range(245, 270), "joins": range(275, last_second), "overload": range(ramp_second + 55, ramp_second + 85)}
     for title, seconds in phases.items():
         print(f"\n== {title}: {seconds}")
         for name, machine_logs in logs.items():
@@ -185,6 +185,9 @@ def main() -> None:
             latencies = {name: get_percentile_millis(merge([log], "conditional", seconds), share) for name, log in main_logs.items()}
             print(f"  CAS p{share * 100:.0f} of a generator: {format_triple(latencies.values())}; without and with request IDs:",
                   *(format_triple(list(latencies.values())[parity::2]) + ";" for parity in (0, 1)), "last:", *sorted(latencies, key=latencies.get)[-4:])
+        error_counts = collections.Counter({name: merge([log], "failed", seconds).total() for name, log in main_logs.items()})
+        print(f"  {len(+error_counts)} generators have errors; most:", *error_counts.most_common(5))
+        print(f"  the lost node's generator: {format_load([list(main_logs.values())[int(sys.argv[3]) // 3]], seconds)}")
         print_machines("nodes", {name: sum_samples(samples[name], seconds) for name in founder_names}, "mean write in the node, ms")
         print_machines("generators", {name: sum_samples(samples[name], seconds) for name in main_logs}, "echo p50, ms")
 
