@@ -12,7 +12,8 @@ public final class TestDirectoryFactory implements TempDirFactory {
     @Override
     public Path createTempDirectory(AnnotatedElementContext element, ExtensionContext context) throws IOException {
         Path parent = Files.createDirectories(Path.of("target", "failed-tests").toAbsolutePath());
-        String methodName = context.getTestMethod().map(method -> "." + method.getName()).orElse("");
+        String methodName =
+                context.getTestMethod().map(method -> "." + method.getName()).orElse("");
         return Files.createTempDirectory(parent, context.getRequiredTestClass().getSimpleName() + methodName + "-");
     }
 }

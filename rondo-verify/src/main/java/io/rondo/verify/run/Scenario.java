@@ -199,9 +199,7 @@ public record Scenario(
         return new Scenario(
                 name + "-upgrade",
                 nodeCount,
-                workloads.stream()
-                        .map(type -> type == WorkloadType.TRANSACTION ? WorkloadType.TRANSACTION_IN_UPGRADE : type)
-                        .toList(),
+                workloads,
                 List.of(List.of(UpgradeFaults::upgradeCluster)),
                 false,
                 startOptions);

@@ -27,7 +27,6 @@ final class TransactionWorkload implements Workload {
     private static final int CALLS_PER_GROUP = 100;
 
     private final Keyspace keyspace;
-    private final boolean requiresAppliedColumn;
     private final PreparedStatement selectPartition;
     private final PreparedStatement selectGroup;
     private final PreparedStatement insertPair;
@@ -37,9 +36,8 @@ final class TransactionWorkload implements Workload {
     private final List<List<Long>> groups = new ArrayList<>();
     private final Map<String, Long> seenVersions = new ConcurrentHashMap<>();
 
-    TransactionWorkload(Keyspace keyspace, boolean requiresAppliedColumn) {
+    TransactionWorkload(Keyspace keyspace) {
         this.keyspace = keyspace;
-        this.requiresAppliedColumn = requiresAppliedColumn;
         keyspace.createTable(TABLE, Slot.COLUMNS);
         selectPartition = keyspace.prepareStatement("SELECT id, slot, version FROM $.cells WHERE id = ?");
         selectGroup = keyspace.prepareStatement("SELECT id, slot, version FROM $.cells WHERE id IN (?, ?, ?)");
@@ -198,10 +196,7 @@ final class TransactionWorkload implements Workload {
                     Row row = rows.getFirst();
                     Map<String, Long> observed = Map.of(
                             source.getKey(), row.getLong("a.version"), target.getKey(), row.getLong("b.version"));
-                    boolean isApplied =
-                            (requiresAppliedColumn || row.getColumnDefinitions().contains("[applied]"))
-                                    ? Answer.isApplied(rows)
-                                    : observed.equals(expected);
+                    boolean isApplied = Answer.isApplied(rows);
                     observeVersions(isApplied ? written : observed);
                     return Answer.createWrite(isApplied, observed);
                 });

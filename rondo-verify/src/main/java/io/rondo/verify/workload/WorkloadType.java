@@ -15,8 +15,6 @@ public enum WorkloadType {
     /** Rows that fill table files, and that compactions then remove. */
     LARGE_EXPIRY,
     TRANSACTION,
-    /** As {@link #TRANSACTION}, and accepts the results of release 0.6.0, which have no column {@code [applied]}. */
-    TRANSACTION_IN_UPGRADE,
     TRADE,
     /** Trades in tables that are being migrated. It excludes {@link #TRADE}. */
     MIGRATION,
@@ -36,7 +34,7 @@ public enum WorkloadType {
             case EXPIRY -> new ExpiryWorkload(keyspace, Duration.ofSeconds(1), 0);
             case LARGE_EXPIRY -> new ExpiryWorkload(keyspace, Duration.ofSeconds(4), 50_000);
             case LONG_EXPIRY -> new ExpiryWorkload(keyspace, Duration.ofDays(1), 0);
-            case TRANSACTION, TRANSACTION_IN_UPGRADE -> new TransactionWorkload(keyspace, this == TRANSACTION);
+            case TRANSACTION -> new TransactionWorkload(keyspace);
             case TRADE, MIGRATION -> new TradeWorkload(keyspace, this == MIGRATION);
             case LEDGER -> new LedgerWorkload(keyspace);
             case DROP, LASTING_DROP -> new DropWorkload(keyspace, this == LASTING_DROP);
