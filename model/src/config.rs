@@ -121,6 +121,10 @@ define_mutations! {
     VoteAfterSurvey => "non-member-reboot",
     PromiseBeforeSurvey => "non-member-reboot",
     DoubtfulPromiseCounts => "non-member-reboot",
+    StaleVoteCounts => "non-member-reboot",
+    StaleAcceptanceCounts => "non-member-reboot",
+    StalePromiseCounts => "non-member-reboot",
+    VolatileCrashVector => "non-member-reboot",
 }
 
 #[derive(Clone, Debug)]

@@ -4,7 +4,23 @@ use crate::config::{Config, Mutation::*};
 use crate::require;
 use crate::state::*;
 
+impl Message {
+    /// True if one of `nodes` replied before a reboot whose survey precedes the reply of another. A sender's restart closes its round.
+    pub fn has_stale_reply(&self, nodes: [NodeSet; TOKEN_COUNT]) -> bool {
+        self.replies.iter().zip(nodes).any(|(replies, nodes)| {
+            iterate_bits(nodes & !(1 << self.sender)).any(|node| {
+                iterate_bits(nodes).any(|peer| replies[node].incarnation < replies[peer].crash_vector[node])
+            })
+        })
+    }
+}
+
 impl State {
+    pub fn attach_crash_vector(&self, config: &Config, node: usize, token: usize, reply: Reply) -> Reply {
+        let incarnation = if config.has_reboots { self.nodes[node].incarnation } else { 0 };
+        Reply { incarnation, crash_vector: self.get_store(node, token).crash_vector, ..reply }
+    }
+
     pub fn copy_disk(&mut self, node: usize) -> Option<()> {
         require!(!self.has_restored && !self.needs_survey_after_restart(node));
         let Node { disk, incarnation, .. } = self.nodes[node];
@@ -59,10 +75,12 @@ impl State {
             self.has_restored = true;
             self.nodes[node].disk = copy.disk;
             self.rejected_tokens[node] = copy.known_tokens;
-            // Peers reject the messages of the earlier run once they have answered, and proposals do not outlast a reboot.
+            // Replicas reject the messages of the earlier run once they have answered. Other nodes need not answer.
             self.messages.retain(|message| !copy.later_messages.contains(&message.id));
             for message in &mut self.messages {
-                message.replied = message.replied.map(|nodes| nodes & !(1 << node));
+                for token in (0..TOKEN_COUNT).filter(|&token| config.is_holder(message.sender.into(), token)) {
+                    message.replied[token] &= !(1 << node);
+                }
             }
         }
         self.restart_node(config, node)?;
@@ -99,6 +117,10 @@ impl State {
             self.surveyed_incarnations[peer][token][node] = self.nodes[node].incarnation;
         }
         self.nodes[node].has_unsynced_survey = true;
+        let incarnation = self.nodes[node].incarnation;
+        let Node { memory, disk, .. } = &mut self.nodes[peer];
+        memory.stores[token].crash_vector[node] = incarnation;
+        disk.stores[token].crash_vector[node] = incarnation;
         let source = *self.get_store(peer, token);
         if !config.has_mutation(SurveyOmitsFence) {
             let store = self.get_store_mut(node, token);

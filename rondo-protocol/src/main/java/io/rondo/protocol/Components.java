@@ -54,6 +54,8 @@ import io.rondo.protocol.ring.Ring;
 import io.rondo.protocol.ring.Topology;
 import io.rondo.protocol.runtime.Address;
 import io.rondo.protocol.runtime.CachedClock;
+import io.rondo.protocol.runtime.CrashVectorFilter;
+import io.rondo.protocol.runtime.CrashVectorSender;
 import io.rondo.protocol.runtime.DiskSpaceGuard;
 import io.rondo.protocol.runtime.FailureDetector;
 import io.rondo.protocol.runtime.FlowControl;
@@ -99,6 +101,8 @@ final class Components {
     final ReplicaState state;
     final RestartHandshake handshake;
     final RebootSurvey survey;
+    final CrashVectorSender crashVectorSender;
+    final CrashVectorFilter crashVectorFilter;
     final FailureDetector failureDetector;
     private final DependencyWaits waits;
     final Watermarks watermarks;
@@ -150,7 +154,9 @@ final class Components {
         failureDetector = new FailureDetector(self, settings, scheduler, peers);
         RoundTrips roundTrips = new RoundTrips(self, settings, scheduler, peers, failureDetector);
         FlowControl flowControl = new FlowControl(self, peers);
-        outbox = new Outbox(host, self, settings, ring, scheduler, peers, dispatcher::dispatch);
+        crashVectorSender = new CrashVectorSender(ring);
+        outbox = new Outbox(host, self, settings, ring, scheduler, peers, crashVectorSender, dispatcher::dispatch);
+        crashVectorFilter = new CrashVectorFilter(self, outbox, this::discardReplies);
         healthReports = new HealthReports(self, settings, ring, scheduler, peers, failureDetector, outbox);
         diskSpaceGuard = new DiskSpaceGuard(
                 self, settings, scheduler, failureDetector, healthReports, outbox, rowStore, journal);
@@ -181,6 +187,7 @@ final class Components {
                 roundTrips,
                 retransmitter,
                 outbox,
+                crashVectorSender,
                 observer,
                 state,
                 watermarks,
@@ -422,6 +429,12 @@ final class Components {
         for (TxnRef ref : doubtfulRefs) {
             waits.await(range, ref.token(), new Dependencies(Timestamp.ZERO, List.of(ref.id())), null, _ -> {});
         }
+    }
+
+    private void discardReplies(int nodeId) {
+        coordinator.discardReplies(nodeId);
+        resolver.discardReplies(nodeId);
+        replicator.discardReplies(nodeId);
     }
 
     private void executeForCoordinator(Commit commit) {

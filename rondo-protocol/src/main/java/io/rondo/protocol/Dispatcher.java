@@ -16,6 +16,8 @@ import io.rondo.protocol.message.CatchUpRequest;
 import io.rondo.protocol.message.CommandResults;
 import io.rondo.protocol.message.CommandRows;
 import io.rondo.protocol.message.Commit;
+import io.rondo.protocol.message.CrashVectorAck;
+import io.rondo.protocol.message.CrashVectorEnvelope;
 import io.rondo.protocol.message.DelegatedRead;
 import io.rondo.protocol.message.DiskReport;
 import io.rondo.protocol.message.Eviction;
@@ -93,7 +95,9 @@ final class Dispatcher {
             parked.addMessage(sender, message);
             return;
         }
-        if (components.voteHold.isActive() && (message instanceof PreAccept || message instanceof Accept)) {
+        // A survey during a hold would miss the fence that the rebooted node may have confirmed and lost.
+        if (components.voteHold.isActive()
+                && (message instanceof PreAccept || message instanceof Accept || message instanceof Survey)) {
             parked.addMessage(sender, message);
             return;
         }
@@ -230,6 +234,8 @@ final class Dispatcher {
             case BarrierReply reply -> components.barriers.onReply(sender, reply);
             case SurveyReply reply -> components.survey.onReply(sender, reply);
             case SurveyReport report -> components.failureDetector.onSurveyReport(sender.nodeId(), report);
+            case CrashVectorAck ack -> components.crashVectorSender.onAck(sender, ack);
+            case CrashVectorEnvelope _ -> throw new IllegalStateException("a crash vector envelope was not unwrapped");
             case NoticeStored stored -> components.handshake.onNoticeStored(sender, stored);
             case ScrubReply reply -> components.scrubber.onReply(sender, reply);
             case RepairReply reply -> components.rowRepair.onReply(sender, reply);

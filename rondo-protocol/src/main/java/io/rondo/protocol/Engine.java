@@ -18,6 +18,7 @@ import io.rondo.protocol.host.Event;
 import io.rondo.protocol.host.Host;
 import io.rondo.protocol.message.Apply;
 import io.rondo.protocol.message.ApplyDelta;
+import io.rondo.protocol.message.CrashVectorEnvelope;
 import io.rondo.protocol.message.DelegatedRead;
 import io.rondo.protocol.message.DiskReport;
 import io.rondo.protocol.message.FilteredScrub;
@@ -68,6 +69,7 @@ public final class Engine implements Database {
             components.survey.withholdRanges();
         }
         components.state.replayJournal();
+        components.crashVectorSender.setVector(components.state.getCrashVector());
         reconcileRanges();
         components.state.getRanges().forEach(components.learner::advanceRange);
         if (evidence != null) {
@@ -125,7 +127,17 @@ public final class Engine implements Database {
         }
     }
 
-    public void receive(int senderNodeId, int senderLoopIndex, Message message) {
+    /** {@code senderIncarnation} is ignored for a message from this node. */
+    public void receive(int senderNodeId, int senderIncarnation, int senderLoopIndex, Message message) {
+        if (message instanceof CrashVectorEnvelope envelope) {
+            components.crashVectorFilter.onVector(new Address(senderNodeId, senderLoopIndex), envelope.vector());
+            receive(senderNodeId, senderIncarnation, senderLoopIndex, envelope.content());
+        } else if (!components.crashVectorFilter.isStale(senderNodeId, senderIncarnation, message)) {
+            handleMessage(senderNodeId, senderLoopIndex, message);
+        }
+    }
+
+    private void handleMessage(int senderNodeId, int senderLoopIndex, Message message) {
         components.prefetcher.loadBatch();
         // A peer with a frozen disk still sends its reports.
         if (message instanceof Message.Reply reply && !(message instanceof HealthReport)) {

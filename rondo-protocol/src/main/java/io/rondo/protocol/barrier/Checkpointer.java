@@ -86,6 +86,7 @@ public final class Checkpointer {
         }
         state.getArchiveBacklog().saveCheckpoint(limitPosition);
         state.getCheckpointWriter().saveRecoveryBounds();
+        state.getCheckpointWriter().saveCrashVector();
         state.getCheckpointWriter().saveScrubCursor();
         excludeOwnWrites(startBytes);
         long neededPosition = findNeededPosition();

@@ -155,6 +155,10 @@ public final class Coordinator {
         }
     }
 
+    public void discardReplies(int nodeId) {
+        proposals.values().forEach(proposal -> proposal.discardReplies(nodeId));
+    }
+
     public void onRefusal(Address sender, Refusal refusal) {
         long fenceMicros = switch (refusal.reason()) {
             case Refusal.Fenced reason -> reason.fenceMicros();

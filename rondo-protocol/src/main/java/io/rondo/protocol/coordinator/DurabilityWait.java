@@ -63,6 +63,10 @@ final class DurabilityWait {
         }
     }
 
+    void discardReplies(int nodeId) {
+        stored.removeAnswers(nodeId);
+    }
+
     /** Records a proof that a majority of {@code token} knows the fate of the transaction. */
     void markStored(long token) {
         shards[definition.indexOf(token)].voters().stream().forEach(nodeId -> stored.add(token, nodeId));

@@ -145,6 +145,14 @@ final class Proposal {
         results.onStored(nodeId, tokens);
     }
 
+    void discardReplies(int nodeId) {
+        votes.discardVotes(nodeId);
+        results.discardReplies(nodeId);
+        if (acceptRound != null) {
+            acceptRound.discardReplies(nodeId);
+        }
+    }
+
     private IntSet getMissingVoters() {
         IntSet nodeIds = votes.getMissingNodes();
         if (!needsOwnVote()) {

@@ -108,6 +108,12 @@ final class ResultDelivery {
         }
     }
 
+    void discardReplies(int nodeId) {
+        if (durabilityWait != null) {
+            durabilityWait.discardReplies(nodeId);
+        }
+    }
+
     void resendDecision(Retransmitter.Retry retry) {
         if (durabilityWait != null && !predatesLoss()) {
             durabilityWait.resendDecision(retry);

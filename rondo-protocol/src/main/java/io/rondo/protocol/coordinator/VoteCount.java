@@ -66,6 +66,12 @@ final class VoteCount {
         }
     }
 
+    /** Their dependencies and timestamps stay, since more dependencies and a higher timestamp are always safe. */
+    void discardVotes(int nodeId) {
+        voted.removeAnswers(nodeId);
+        votedYes.removeAnswers(nodeId);
+    }
+
     /** Returns the index of {@code token}, or -1 if {@code nodeId} does not vote on it. */
     int addRefusal(int nodeId, long token) {
         refused = refused != null ? refused : new Tally(definition.tokens(), shards);

@@ -100,6 +100,10 @@ public final class OutcomeReplicator {
         }
     }
 
+    public void discardReplies(int nodeId) {
+        replications.values().forEach(replication -> replication.stored.removeAnswers(nodeId));
+    }
+
     private void removeReplication(TxnId id) {
         Replication replication = replications.remove(id);
         if (replication != null) {

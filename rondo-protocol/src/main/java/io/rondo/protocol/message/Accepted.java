@@ -10,7 +10,7 @@ import java.util.List;
 
 /** The answer to {@link Accept}, with the dependencies below the accepted timestamp. */
 public record Accepted(TxnId id, Ballot ballot, List<TokenDependencies> dependencies)
-        implements Message.Reply, Message.Durable {
+        implements Message.Reply, Message.Durable, Message.Counted {
 
     @Override
     public void writeTo(ByteWriter buffer) {

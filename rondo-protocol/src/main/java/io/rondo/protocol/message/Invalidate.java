@@ -6,7 +6,7 @@ import io.rondo.protocol.codec.TxnCodec;
 import io.rondo.protocol.txn.TxnId;
 
 /** The decision that a transaction never commits. */
-public record Invalidate(TxnId id, long[] tokens) implements Message.ForTransaction {
+public record Invalidate(TxnId id, long[] tokens) implements Message.ForTransaction, Message.Counted {
 
     @Override
     public void writeTo(ByteWriter buffer) {

@@ -67,6 +67,8 @@ public sealed interface Message permits Message.ForTokens, Message.ForRange, Mes
                     CatchUpRefusal,
                     CommandResults,
                     CommandRows,
+                    CrashVectorAck,
+                    CrashVectorEnvelope,
                     ForwardedResult,
                     HealthReport,
                     DiskReport,
@@ -91,4 +93,7 @@ public sealed interface Message permits Message.ForTokens, Message.ForRange, Mes
 
     /** Reports state that must survive a crash, and so leaves only after the journal has synced. */
     interface Durable {}
+
+    /** Counts toward a quorum, also at a node that is no replica and so need not answer the sender's rollback check. */
+    interface Counted {}
 }

@@ -73,7 +73,9 @@ public final class MessageCodec {
             new Type(SurveyReport.class, SurveyReport::readFrom),
             new Type(ForwardedCommands.class, ForwardedCommands::readFrom),
             new Type(CommandResults.class, CommandResults::readFrom),
-            new Type(ReadEarly.class, ReadEarly::readFrom));
+            new Type(ReadEarly.class, ReadEarly::readFrom),
+            new Type(CrashVectorEnvelope.class, CrashVectorEnvelope::readFrom),
+            new Type(CrashVectorAck.class, CrashVectorAck::readFrom));
 
     private static final ClassValue<Integer> TYPE_INDEXES = new ClassValue<>() {
         @Override

@@ -6,7 +6,7 @@ import io.rondo.protocol.codec.TxnCodec;
 import io.rondo.protocol.txn.TxnId;
 
 /** The response to {@link StoreOutcome}. */
-public record OutcomeStored(TxnId id, long[] tokens) implements Message.Reply, Message.Durable {
+public record OutcomeStored(TxnId id, long[] tokens) implements Message.Reply, Message.Durable, Message.Counted {
 
     @Override
     public void writeTo(ByteWriter buffer) {

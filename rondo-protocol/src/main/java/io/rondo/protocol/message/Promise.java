@@ -17,7 +17,7 @@ public record Promise(
         @Nullable Acceptance accepted,
         @Nullable Definition definition,
         List<TokenPromise> tokens)
-        implements Message.Reply, Message.Durable {
+        implements Message.Reply, Message.Durable, Message.Counted {
     /** The replica's state on one token. {@code isDoubtful} says that it may have lost some, and requires the feature level of release 0.7.0. */
     public record TokenPromise(long token, boolean hasVotedYes, boolean isDisowned, boolean isDoubtful) {
         private static final int DISOWNED_FLAG = 1;

@@ -8,7 +8,7 @@ import io.rondo.protocol.txn.TxnId;
 import java.util.List;
 
 /** The answer to {@link PreAccept}. */
-public record Vote(TxnId id, List<TokenVote> votes) implements Message.Reply, Message.Durable {
+public record Vote(TxnId id, List<TokenVote> votes) implements Message.Reply, Message.Durable, Message.Counted {
     /** A yes if {@code micros} is the proposed timestamp, otherwise a no with a higher one. */
     public record TokenVote(long token, long micros, Dependencies dependencies) {
 

@@ -78,6 +78,10 @@ public final class AcceptRound {
         return outcome != null ? StoreOutcome.decode(outcome) : createCommit(requireNonNull(request.definition()));
     }
 
+    public void discardReplies(int nodeId) {
+        accepted.removeAnswers(nodeId);
+    }
+
     /** Whether every voter that has not accepted matches {@code filter}. */
     boolean lacksOnly(IntPredicate filter) {
         return accepted.getMissingNodes().intStream().allMatch(filter);

@@ -118,6 +118,12 @@ public final class Recoverer {
             }
         }
 
+        void discardReplies(int nodeId) {
+            if (recovery != null) {
+                recovery.discardReplies(nodeId);
+            }
+        }
+
         void onRefusal(Refusal refusal) {
             if (refusal.reason() instanceof Refusal.Preempted reason) {
                 highestRound = Math.max(highestRound, reason.promisedRound());

@@ -168,6 +168,14 @@ final class Recovery {
         return needsEveryVoter && !acceptRound.lacksOnly(ring::isLost) ? null : decision;
     }
 
+    /** An accepted value stays, since it was safe in its ballot whoever has accepted it. */
+    void discardReplies(int nodeId) {
+        Stream.of(promised, trusted, votedYes, disowned).forEach(tally -> tally.removeAnswers(nodeId));
+        if (acceptRound != null) {
+            acceptRound.discardReplies(nodeId);
+        }
+    }
+
     private boolean hasQuorum(int index) {
         return shards[index].hasRecoveryQuorum(promised.getMask(index), trusted.getMask(index));
     }

@@ -195,6 +195,10 @@ public final class Resolver {
         }
     }
 
+    public void discardReplies(int nodeId) {
+        resolutions.values().forEach(resolution -> resolution.ballots.discardReplies(nodeId));
+    }
+
     public void onRefusal(Refusal refusal) {
         Resolution resolution = resolutions.get(refusal.id());
         if (resolution != null) {

@@ -93,7 +93,7 @@ public final class Acceptor {
         for (int index = 0; index < definition.tokens().length; index++) {
             long token = definition.tokens()[index];
             boolean hasVotedAsMember = definition.isMember()[index] && id.getNodeId() == self.getNodeId();
-            RangeState range = hasVotedAsMember ? null : admitToken(sender, id, Ballot.ZERO, token, true);
+            RangeState range = hasVotedAsMember ? null : admitToken(sender, id, Ballot.ZERO, token);
             TokenEntry entry = range == null ? null : findOrCastVote(sender, range, request, token);
             if (entry != null) {
                 txn = entry.getTxn();
@@ -115,7 +115,7 @@ public final class Acceptor {
         if (value.isInvalidation() && value.ballot().isZero()) {
             acceptBelowWatermark(sender, request);
         }
-        List<TokenEntry> entries = witnessAdmitted(sender, request, value.ballot(), true);
+        List<TokenEntry> entries = witnessAdmitted(sender, request, value.ballot());
         if (entries.isEmpty() || !mayAcceptAfterLoss(sender, request, entries)) {
             return;
         }
@@ -143,7 +143,7 @@ public final class Acceptor {
                 && !throttle.tryStartReply(sender, knownTxn.getDefinition())) {
             return;
         }
-        List<TokenEntry> entries = witnessAdmitted(sender, request, request.ballot(), false);
+        List<TokenEntry> entries = witnessAdmitted(sender, request, request.ballot());
         if (entries.isEmpty()) {
             return;
         }
@@ -306,11 +306,10 @@ public final class Acceptor {
         sendRefusal(sender, id, Ballot.ZERO, token.getToken(), new Refusal.Blocked(retryMicros));
     }
 
-    private List<TokenEntry> witnessAdmitted(
-            Address sender, Message.ForTransaction request, Ballot ballot, boolean needsHandshake) {
+    private List<TokenEntry> witnessAdmitted(Address sender, Message.ForTransaction request, Ballot ballot) {
         List<TokenEntry> entries = new ArrayList<>(1);
         for (long token : request.tokens()) {
-            RangeState range = admitToken(sender, request.id(), ballot, token, needsHandshake);
+            RangeState range = admitToken(sender, request.id(), ballot, token);
             if (range != null) {
                 entries.add(state.witness(range, request.id(), token));
             }
@@ -318,9 +317,11 @@ public final class Acceptor {
         return entries;
     }
 
-    /** The range of {@code token} if this engine may answer for it. If it should but may not, it sends the reason. */
-    private @Nullable RangeState admitToken(
-            Address sender, TxnId id, Ballot ballot, long token, boolean needsHandshake) {
+    /**
+     * The range of {@code token} if this engine may answer for it. If it should but may not, it sends the reason. A promise waits for the
+     * handshake too: an older disk could reuse an incarnation that no replica knows, and no crash vector would exclude its promises.
+     */
+    private @Nullable RangeState admitToken(Address sender, TxnId id, Ballot ballot, long token) {
         int rangeIndex = ring.getRange(token);
         if (!self.ownsRange(rangeIndex)) {
             return null;
@@ -342,7 +343,7 @@ public final class Acceptor {
                     ballot,
                     token,
                     new Refusal.Preempted(txn.getPromised().round()));
-        } else if (needsHandshake ? !handshake.isReady(range, shards) : survey.isWithheld(rangeIndex)) {
+        } else if (!handshake.isReady(range, shards)) {
             sendRefusal(sender, id, ballot, token, new Refusal.NotReady());
         } else {
             return range;

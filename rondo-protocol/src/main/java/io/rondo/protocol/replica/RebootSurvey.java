@@ -10,6 +10,7 @@ import io.rondo.protocol.ring.NodeSet;
 import io.rondo.protocol.ring.Placement;
 import io.rondo.protocol.ring.Ring;
 import io.rondo.protocol.runtime.Address;
+import io.rondo.protocol.runtime.CrashVectorSender;
 import io.rondo.protocol.runtime.FailureDetector;
 import io.rondo.protocol.runtime.FlowControl;
 import io.rondo.protocol.runtime.Identity;
@@ -22,10 +23,9 @@ import io.rondo.protocol.state.ReplicaState;
 import io.rondo.protocol.state.TokenEntry;
 import io.rondo.protocol.state.TxnState;
 import io.rondo.protocol.txn.Ballot;
+import io.rondo.protocol.txn.CrashVector;
 import io.rondo.protocol.txn.TxnId;
 import io.rondo.protocol.txn.TxnRef;
-import it.unimi.dsi.fastutil.ints.Int2IntMap;
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -55,6 +55,7 @@ public final class RebootSurvey {
     private final RoundTrips roundTrips;
     private final Retransmitter.Retry retry;
     private final Outbox outbox;
+    private final CrashVectorSender crashVectors;
     private final Observer observer;
     private final ReplicaState state;
     private final Watermarks watermarks;
@@ -70,9 +71,6 @@ public final class RebootSurvey {
 
     private final Set<TxnRef> doubtfulRefs = new LinkedHashSet<>();
 
-    /** By node ID, the incarnation that has last surveyed this engine. No message of an earlier one outlasts this process. */
-    private final Int2IntMap surveyIncarnations = new Int2IntOpenHashMap();
-
     private DiskEvidence evidence = new DiskEvidence(Set.of(), Set.of());
 
     /** @param endListener receives each range whose survey has ended, with its doubtful transactions */
@@ -85,6 +83,7 @@ public final class RebootSurvey {
             RoundTrips roundTrips,
             Retransmitter retransmitter,
             Outbox outbox,
+            CrashVectorSender crashVectors,
             Observer observer,
             ReplicaState state,
             Watermarks watermarks,
@@ -97,6 +96,7 @@ public final class RebootSurvey {
         this.roundTrips = roundTrips;
         this.retry = retransmitter.createRetry(this::advanceSurveys);
         this.outbox = outbox;
+        this.crashVectors = crashVectors;
         this.observer = observer;
         this.state = state;
         this.watermarks = watermarks;
@@ -146,7 +146,7 @@ public final class RebootSurvey {
 
     /** Whether a later incarnation of the coordinator of {@code id} has surveyed this engine, and so would miss a new vote. */
     boolean isSuperseded(TxnId id) {
-        return !surveyIncarnations.isEmpty() && id.getIncarnation() < surveyIncarnations.get(id.getNodeId());
+        return id.getIncarnation() < state.getCrashVector().getIncarnation(id.getNodeId());
     }
 
     /** The replicas that a survey waits for, or that the recovery of an unevicted doubtful transaction may need. */
@@ -175,7 +175,7 @@ public final class RebootSurvey {
 
     /** A withheld range answers too, or the nodes would wait for each other after a power loss. */
     public void onSurvey(Address sender, RangeState range, Survey survey) {
-        surveyIncarnations.mergeInt(sender.nodeId(), survey.incarnation(), Math::max);
+        recordReboot(sender.nodeId(), survey.incarnation());
         Stream<SurveyReply.Entry> applied = range.findApplied(_ -> true).stream()
                 .map(txn -> new SurveyReply.Entry(new TxnRef(txn.id(), txn.token()), txn.micros(), Ballot.ZERO, true));
         Stream<SurveyReply.Entry> unapplied = range.getEntries().stream()
@@ -201,6 +201,14 @@ public final class RebootSurvey {
         if (replies != null && reply.incarnation() == self.getIncarnation()) {
             replies.put(sender.nodeId(), reply);
             endSurveyIfComplete(reply.range());
+        }
+    }
+
+    private void recordReboot(int nodeId, int incarnation) {
+        if (incarnation > state.getCrashVector().getIncarnation(nodeId)) {
+            CrashVector vector = state.getCrashVector().withIncarnation(nodeId, incarnation);
+            state.saveCrashVector(vector);
+            crashVectors.setVector(vector);
         }
     }
 
@@ -239,6 +247,8 @@ public final class RebootSurvey {
         Map<Integer, SurveyReply> replies = repliesByRange.remove(index);
         if (range != null && replies != null) {
             observer.countEvent(Event.RANGE_SURVEYED);
+            // A coordinator then learns of the reboot before it counts a new vote of this engine, and keeps that vote.
+            recordReboot(self.getNodeId(), self.getIncarnation());
             endListener.accept(range, adoptReplies(range, List.copyOf(replies.values())));
             unsyncedRanges.add(index);
             outbox.runAfterSync(() -> unsyncedRanges.remove(index));

@@ -29,6 +29,12 @@ public final class Tally {
         return index;
     }
 
+    public void removeAnswers(int nodeId) {
+        for (int index = 0; index < tokens.length; index++) {
+            masks[index] &= ~shards[index].getBit(nodeId);
+        }
+    }
+
     public int getMask(int index) {
         return masks[index];
     }

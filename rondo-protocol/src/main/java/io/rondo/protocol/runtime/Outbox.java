@@ -33,6 +33,7 @@ public final class Outbox {
     private final Journal journal;
     private final Scheduler scheduler;
     private final Peers peers;
+    private final CrashVectorSender crashVectors;
     private final long lazySyncMicros;
 
     private final ArrayDeque<Held> held = new ArrayDeque<>();
@@ -49,6 +50,7 @@ public final class Outbox {
             Ring ring,
             Scheduler scheduler,
             Peers peers,
+            CrashVectorSender crashVectors,
             BiConsumer<Address, Message> inbox) {
         this.self = self;
         this.ring = ring;
@@ -59,6 +61,7 @@ public final class Outbox {
         this.journal = host.journal();
         this.scheduler = scheduler;
         this.peers = peers;
+        this.crashVectors = crashVectors;
         this.lazySyncMicros = settings.minRetryMicros();
         this.syncTimer = new SyncTimer(settings);
     }
@@ -218,12 +221,16 @@ public final class Outbox {
 
     private void send(int nodeId, int loopIndex, Message message) {
         if (message instanceof Message.Durable) {
-            runAfterSync(() -> network.send(nodeId, loopIndex, message));
+            runAfterSync(() -> transmitMessage(nodeId, loopIndex, message));
             return;
         }
-        network.send(nodeId, loopIndex, message);
+        transmitMessage(nodeId, loopIndex, message);
         if (message instanceof Message.Request) {
             peers.onRequest(nodeId);
         }
+    }
+
+    private void transmitMessage(int nodeId, int loopIndex, Message message) {
+        network.send(nodeId, loopIndex, crashVectors.attachVector(nodeId, loopIndex, message));
     }
 }

@@ -30,6 +30,10 @@ public final class CheckpointWriter {
         records.appendScrubCursor();
     }
 
+    public void saveCrashVector() {
+        records.appendCrashVector();
+    }
+
     public void saveRecoveryBounds() {
         records.appendRecoveryBounds();
     }

@@ -21,6 +21,7 @@ import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Write;
 import io.rondo.protocol.txn.Acceptance;
 import io.rondo.protocol.txn.Bound;
+import io.rondo.protocol.txn.CrashVector;
 import io.rondo.protocol.txn.Definition;
 import io.rondo.protocol.txn.Dependencies;
 import io.rondo.protocol.txn.TokenOutcome;
@@ -59,6 +60,8 @@ final class JournalRecords {
     private static final int INGESTION = 8;
     /** The {@link ScrubCursor}. */
     private static final int SCRUB_CURSOR = 9;
+    /** The {@link CrashVector}. */
+    private static final int CRASH_VECTOR = 10;
 
     /** The short form of a first {@code TRANSACTION} record with one token: the vote and the definition. */
     private static final int VOTE = 16;
@@ -271,6 +274,12 @@ final class JournalRecords {
                 buffer.writeByte(SCRUB_CURSOR).writeBytes(cursor.nextKey()).writeLong(cursor.lastPassEndMicros()));
     }
 
+    void appendCrashVector() {
+        if (!indexes.crashVector.isEmpty()) {
+            append(buffer -> indexes.crashVector.writeTo(buffer.writeByte(CRASH_VECTOR)));
+        }
+    }
+
     void appendRecoveryBounds() {
         append(buffer ->
                 buffer.writeByte(RECOVERY_BOUNDS).writeList(indexes.recoveryBounds.toList(), TxnCodec::writeId));
@@ -304,6 +313,7 @@ final class JournalRecords {
                 case INGESTION -> rowStore.requireVersion(buffer.readLong());
                 case DROP -> dropRange(position, indexes.getOrCreateRange(buffer.readInt()));
                 case SCRUB_CURSOR -> indexes.scrubCursor = new ScrubCursor(buffer.readBytes(), buffer.readLong());
+                case CRASH_VECTOR -> indexes.crashVector = CrashVector.readFrom(buffer);
                 case RECOVERY_BOUNDS -> buffer.readList(TxnCodec::readId).forEach(indexes.recoveryBounds::add);
                 default ->
                     throw new IllegalStateException("unknown journal record type " + type + " at position " + position);

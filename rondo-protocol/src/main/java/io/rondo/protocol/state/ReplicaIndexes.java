@@ -14,6 +14,7 @@ import io.rondo.protocol.row.Write;
 import io.rondo.protocol.txn.Acceptance;
 import io.rondo.protocol.txn.Ballot;
 import io.rondo.protocol.txn.Bound;
+import io.rondo.protocol.txn.CrashVector;
 import io.rondo.protocol.txn.Definition;
 import io.rondo.protocol.txn.Notice;
 import io.rondo.protocol.txn.Timestamp;
@@ -46,6 +47,7 @@ final class ReplicaIndexes {
     final RecoveryBounds recoveryBounds = new RecoveryBounds();
     final UnsealedIndex unsealed = new UnsealedIndex();
     ScrubCursor scrubCursor = ScrubCursor.createAtStart(0);
+    CrashVector crashVector = CrashVector.EMPTY;
 
     /** By node ID, the highest incarnation of a notice in any range. Most votes then need no visit to the notices. */
     private final Int2IntMap highestNoticeIncarnations = new Int2IntOpenHashMap();

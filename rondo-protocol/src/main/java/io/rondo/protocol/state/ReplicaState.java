@@ -26,6 +26,7 @@ import io.rondo.protocol.runtime.Scheduler;
 import io.rondo.protocol.txn.Acceptance;
 import io.rondo.protocol.txn.Ballot;
 import io.rondo.protocol.txn.Bound;
+import io.rondo.protocol.txn.CrashVector;
 import io.rondo.protocol.txn.Definition;
 import io.rondo.protocol.txn.Dependencies;
 import io.rondo.protocol.txn.Notice;
@@ -613,6 +614,15 @@ public final class ReplicaState {
         return range.getEntries().stream()
                 .filter(entry -> !entry.isApplied && filter.test(entry))
                 .toList();
+    }
+
+    public CrashVector getCrashVector() {
+        return indexes.crashVector;
+    }
+
+    public void saveCrashVector(CrashVector vector) {
+        indexes.crashVector = vector;
+        records.appendCrashVector();
     }
 
     public ScrubCursor getScrubCursor() {

@@ -45,7 +45,10 @@ final class Inbox {
         if (journal.admitMessage(batch.nodeId(), batch.progress())) {
             for (int index = 0; index < batch.messages().size(); index++) {
                 engine.receive(
-                        batch.nodeId(), batch.loopIndex(), batch.messages().get(index));
+                        batch.nodeId(),
+                        batch.progress().incarnation(),
+                        batch.loopIndex(),
+                        batch.messages().get(index));
             }
         }
     }

@@ -124,7 +124,7 @@ final class BenchmarkNode implements Network, Journal, RowStore {
             engine.prefetch(messages.getLast());
         }
         for (int index = 0; index < messages.size(); index++) {
-            engine.receive(senderNodeIds.getInt(index), 0, messages.get(index));
+            engine.receive(senderNodeIds.getInt(index), 1, 0, messages.get(index));
         }
         senderNodeIds.clear();
         messages.clear();

@@ -10,6 +10,7 @@ import io.rondo.protocol.host.LargeInputLocks;
 import io.rondo.protocol.host.LargeRowTokens;
 import io.rondo.protocol.host.Network;
 import io.rondo.protocol.host.StreamingBudget;
+import io.rondo.protocol.message.CrashVectorEnvelope;
 import io.rondo.protocol.message.Message;
 import io.rondo.protocol.message.MessageCodec;
 import io.rondo.protocol.message.MessageRouter;
@@ -175,15 +176,16 @@ public final class EngineLoop implements Replica, Network {
         if (environment.trace().isEnabled()) {
             environment.trace().log(this, "sends to n" + nodeId, decoded);
         }
-        cluster.getClaims().reportStep(claim -> claim.onSend(this, nodeId, decoded));
+        Message content = getContent(decoded);
+        cluster.getClaims().reportStep(claim -> claim.onSend(this, nodeId, content));
         DiskCopy copy = process.getMachine().findDiskCopy();
-        DiskCopy outdatedCopy = copy != null && copy.recordSend(this, message) ? copy : null;
+        DiskCopy outdatedCopy = copy != null && copy.recordSend(this, content) ? copy : null;
         Envelope envelope = new Envelope(
                 this, nodeId == getNodeId() ? Progress.NONE : storage.getProgress(), outdatedCopy, decoded);
-        cluster.reportStep(process.getMachine(), message.getClass());
+        cluster.reportStep(process.getMachine(), content.getClass());
         Machine receiver = cluster.findMachine(nodeId);
         if (receiver != null) {
-            Packet packet = new Packet(process.getMachine(), receiver, decoded);
+            Packet packet = new Packet(process.getMachine(), receiver, content);
             long schemaFence = process.getMachine().getSchemaFence();
             cluster.getNetwork().send(packet, () -> {
                 receiver.raiseSchemaFence(schemaFence);
@@ -212,7 +214,7 @@ public final class EngineLoop implements Replica, Network {
 
     private void receive(Envelope envelope) {
         EngineLoop sender = envelope.sender();
-        Message message = envelope.message();
+        Message message = getContent(envelope.message());
         if (!journal.admitMessage(sender.getNodeId(), envelope.progress())) {
             return;
         }
@@ -224,8 +226,13 @@ public final class EngineLoop implements Replica, Network {
         }
         cluster.getClaims().reportStep(claim -> claim.onReceive(this, sender.getNodeId(), message));
         engine.prefetch(message);
-        engine.receive(sender.getNodeId(), sender.loopIndex, message);
+        engine.receive(sender.getNodeId(), envelope.progress().incarnation(), sender.loopIndex, envelope.message());
         cluster.getClaims().reportStep(claim -> claim.onHandled(this, sender.getNodeId(), message));
+    }
+
+    /** What the checkers and the scenarios see of {@code message}. */
+    private static Message getContent(Message message) {
+        return message instanceof CrashVectorEnvelope envelope ? envelope.content() : message;
     }
 
     @Override

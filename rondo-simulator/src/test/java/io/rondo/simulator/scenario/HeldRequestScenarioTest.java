@@ -35,7 +35,7 @@ class HeldRequestScenarioTest {
     /** A task that another has queued runs in the next iteration. */
     private void repeatPongUntilAnswered(Pong pong, Operation write) {
         scenario.getLoop(4).execute(engine -> {
-            engine.receive(1, 0, pong);
+            engine.receive(1, 1, 0, pong);
             if (!write.isAnswered()) {
                 repeatPongUntilAnswered(pong, write);
             }

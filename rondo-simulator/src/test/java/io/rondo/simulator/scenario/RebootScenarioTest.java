@@ -13,15 +13,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rondo.protocol.Engine;
 import io.rondo.protocol.api.Failure;
-import io.rondo.protocol.message.Accept;
 import io.rondo.protocol.message.Promise;
 import io.rondo.protocol.message.RestartNotice;
 import io.rondo.protocol.message.Survey;
-import io.rondo.protocol.message.Vote;
 import io.rondo.protocol.ring.NodeSet;
 import io.rondo.simulator.cluster.Machine;
 import io.rondo.simulator.workload.Operation;
-import io.rondo.testing.KnownBug;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -120,28 +117,6 @@ class RebootScenarioTest {
         assertThat(scenario.readVersion(3, TOKEN_A)).isEqualTo(write.getId());
         scenario.finish();
         assertThat(scenario.getEngine(1).listAwaitedPeerIds()).isEmpty();
-    }
-
-    /** Node 1 has lost its vote, and the other replicas get the proposal only after its survey. */
-    @Test
-    void writeSurvivesWhenItsCoordinatorCountsAVoteFromBeforeTheReboot() {
-        scenario.getMachine(1).copyDisk();
-        Interception proposals = scenario.block(sentBy(6).and(sentTo(2, 3)));
-        Interception votes = scenario.observe(ofType(Vote.class));
-        Operation write = scenario.append(6, TOKEN_A);
-        scenario.runUntil(votes::hasPackets);
-        scenario.runFor(MILLISECOND);
-        scenario.block(sentBy(6).and(sentTo(1).or(ofType(Accept.class)).or(decisions())));
-        scenario.getMachine(1).restoreDisk(Machine.CrashKind.POWER_LOSS);
-        scenario.reboot(1);
-        scenario.runUntil(() -> scenario.getEngine(1).listAwaitedPeerIds().isEmpty());
-        proposals.release();
-        scenario.awaitSuccess(write);
-        scenario.crash(6);
-        scenario.crash(2);
-
-        KnownBug.expectFailure(
-                "K2", () -> assertThat(scenario.readVersion(3, TOKEN_A)).isEqualTo(write.getId()));
     }
 
     /** Nodes 1 and 2 commit a write, of which only the coordinator learns. It crashes, and node 1 gets its earlier disk. */
