@@ -15,4 +15,4 @@ An argument *holds* if two executions give a node the same inputs and need diffe
 | W18: gocql keeps old types | A choice, as its first review said. Refusing that `PREPARE` would move those resends to the row above. |
 | [K14](bugs/K14-abort-by-another-role.md#second-check) | Holds only for today's form of the transaction ID, and only while an unrelated role must not abort a request. An ID that names a table would fix it for new clients. Not built. |
 | K2: two replicas return to copies; a marker as old as its disk | Holds. |
-| [K2](bugs/K2-undetected-rollback.md#second-check-a-round-that-spans-the-reboot): a round that spans the reboot | **Fails.** The other replicas know of the reboot, so crash vectors would fix it. A scenario now shows the lost write. Not built. |
+| [K2](bugs/K2-undetected-rollback.md#second-check-a-round-that-spans-the-reboot): a round that spans the reboot | **Fails.** The other replicas know of the reboot, and [crash vectors](crash-vectors.md) fix it in 0.8.0. |

@@ -29,6 +29,6 @@ latency was 100 ms before the fault. Alone on those CPUs, the same seed left no 
 
 **What remains.**
 
-- A coordinator can still count a lost vote or acceptance, if its request reaches the other replicas only after the survey. The model excludes that case, and [a scenario shows it](bugs/K2-undetected-rollback.md#second-check-a-round-that-spans-the-reboot).
+- A coordinator could still count a lost vote or acceptance, if its request reached the other replicas only after the survey. Release 0.8.0 closes that with [crash vectors](crash-vectors.md).
 - A node without a metadata majority, or with 256 recorded runs, still waits as a whole. With three nodes, every range has the dead peer anyway.
 - Beside nodes of 0.6.0 there is no survey.

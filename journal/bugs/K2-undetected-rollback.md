@@ -42,3 +42,8 @@ The two other replicas know of the reboot when they vote, so the case can be tol
 and a coordinator discards the replies of earlier incarnations. That changes every reply and every count of a quorum, and was not built. A wait before the survey would be simpler, but makes safety depend on clocks.
 
 On real machines, the proposal must stay undelivered for a whole restore and reboot, and arrive before any barrier of a range with other writes has passed it. That was not tried.
+
+**In 0.8.0** replicas send [crash vectors](../crash-vectors.md). `CrashVectorScenarioTest` replaces the expected failure, and covers votes, acceptances, promises and stored outcomes. Each of its tests was seen to fail without its rule.
+
+**Cost.** One journal record for each reboot of a peer, and one in each checkpoint. After a reboot or a restart, a replica's first replies to each event loop carry about two bytes for each rebooted peer, and are acknowledged.
+Each received message and each vote costs a lookup in a small map. A restarted replica promises one round trip later.
