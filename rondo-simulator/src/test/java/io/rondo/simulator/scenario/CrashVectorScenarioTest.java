@@ -171,7 +171,8 @@ class CrashVectorScenarioTest {
         long pointMicros = scenario.getMachine(2).getWallMicros() + 100 * MILLISECOND;
         Interception replies = scenario.observe(ofType(SurveyReply.class).and(sentBy(2)));
         scenario.getLoop(2)
-                .execute(engine -> engine.getVoteHold().startHold(HOLD_ID, 0).orElseThrow());
+                .execute(engine ->
+                        assertThat(engine.getVoteHold().startHold(HOLD_ID, 0)).isPresent());
         scenario.reboot(1);
 
         List<Boolean> confirmations = new ArrayList<>();
