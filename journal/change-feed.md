@@ -66,6 +66,6 @@ their read-around requests, which fell from 306 samples to 55. These are single 
 ## What remains
 
 1. The log's cost. Merges could copy blocks without decoding them, and the engine could hand over outcomes instead of reading them from the journal. The survey is not paced.
-2. A record holds the whole previous row, and the engine's memory and transfer estimates do not count it.
+2. A record holds the whole previous row, which [limits a request](bugs/X200-large-deletion-with-a-feed.md).
 3. No automated test covers `obsolete`, and only a unit test covers rebased ranges. The simulator checks the records, but does not run the consumer.
 4. A consumer far behind reads a block of every range of a merged segment for each batch. That was not timed with a long log. It also keeps the intervals of all retained segments in memory.

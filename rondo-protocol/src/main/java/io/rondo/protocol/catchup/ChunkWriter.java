@@ -117,8 +117,7 @@ final class ChunkWriter {
             deferredOutcomes.add(chunk.applied());
         }
         for (TokenOutcome part : chunk.applied().parts()) {
-            deferredBytes +=
-                    OUTCOME_OVERHEAD_BYTES + Write.countBytes(part.effect().writes());
+            deferredBytes += OUTCOME_OVERHEAD_BYTES + part.effect().countBytes();
         }
     }
 

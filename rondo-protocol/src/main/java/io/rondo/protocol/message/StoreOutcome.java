@@ -2,7 +2,6 @@ package io.rondo.protocol.message;
 
 import io.rondo.protocol.bytes.ByteReader;
 import io.rondo.protocol.bytes.ByteWriter;
-import io.rondo.protocol.row.Write;
 import io.rondo.protocol.txn.Effect;
 import io.rondo.protocol.txn.TokenOutcome;
 import io.rondo.protocol.txn.TxnId;
@@ -33,11 +32,11 @@ public record StoreOutcome(TxnId id, long micros, long[] tokens, List<Effect> ef
         return buffer.toArray();
     }
 
-    /** The length of all written keys and values. */
+    /** The sum of {@link Effect#countBytes}. */
     public long countBytes() {
         long byteCount = 0;
         for (int index = 0; index < effects.size(); index++) {
-            byteCount += Write.countBytes(effects.get(index).writes());
+            byteCount += effects.get(index).countBytes();
         }
         return byteCount;
     }

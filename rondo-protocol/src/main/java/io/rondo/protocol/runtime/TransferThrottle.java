@@ -10,7 +10,6 @@ import io.rondo.protocol.message.PreAccept;
 import io.rondo.protocol.message.Recover;
 import io.rondo.protocol.message.StoreOutcome;
 import io.rondo.protocol.ring.Ring;
-import io.rondo.protocol.row.Write;
 import io.rondo.protocol.txn.Definition;
 import io.rondo.protocol.txn.TxnId;
 import java.util.HashMap;
@@ -178,7 +177,7 @@ public final class TransferThrottle {
                 request.definition() == null ? 0 : request.definition().countBytes();
             case Commit commit -> commit.definition().countBytes();
             case StoreOutcome whole -> whole.countBytes() + sumLengths(whole.results());
-            case Apply apply -> Write.countBytes(apply.part().effect().writes()) + sumLengths(apply.results());
+            case Apply apply -> apply.part().effect().countBytes() + sumLengths(apply.results());
             default -> 0;
         };
     }

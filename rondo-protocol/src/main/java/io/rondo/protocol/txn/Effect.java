@@ -27,6 +27,11 @@ public record Effect(long token, Timestamp predecessor, List<Write> writes, byte
                 : new Effect(token, predecessor, encodedWrites);
     }
 
+    /** The length of the written keys and values, and of the changes. Those of a deletion can be far larger than its writes. */
+    public long countBytes() {
+        return Write.countBytes(writes) + changes.length;
+    }
+
     /** The writes, and any changes as a last one. An effect without changes thus has the encoding of release 0.6.0. */
     public List<Write> listEncodedWrites() {
         if (changes.length == 0) {
