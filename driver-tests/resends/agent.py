@@ -118,17 +118,18 @@ class Agent:
     async def write_row(self, kind: str, key: int, value: int = 1, *, is_idempotent: bool = True) -> str:
         return await self.process.execute_statement(kind, key, value, is_idempotent=is_idempotent)
 
-    async def wait_for_connections(self, send_request: Callable[[], Awaitable[str]]) -> None:
-        """Wait until the driver has a control connection and one to each node. Some connect only for a request."""
+    async def wait_for_connections(self, send_request: Callable[[], Awaitable[str]], count: int) -> None:
+        """Wait until the driver has `count` connections, and one to each node. Some connect only for a request."""
         for _ in range(40):
             hosts = [connection.host for connection in self.proxy.connections if not connection.client.is_closing()]
-            if set(hosts) == set(HOSTS) and len(hosts) > len(HOSTS):
+            if set(hosts) == set(HOSTS) and len(hosts) >= count:
                 break
             await send_request()
             await asyncio.sleep(0.1)
 
     async def warm_up_connections(self) -> None:
-        await self.wait_for_connections(lambda: self.write_row("plain", allocate_key()))
+        """Wait until the driver has a control connection and one to each node, then use them."""
+        await self.wait_for_connections(lambda: self.write_row("plain", allocate_key()), len(HOSTS) + 1)
         for kind in ["plain", "cas", "counter", "batch", *(["map"] if self.driver == "gocql" else [])]:
             for _ in range(6):
                 await self.write_row(kind, allocate_key(), is_idempotent=False)

@@ -19,7 +19,7 @@ from dataclasses import dataclass, field
 from resends import frames
 from resends.agent import Agent, start_agent
 from resends.context import Context
-from resends.database import allocate_key
+from resends.database import HOSTS, allocate_key
 from resends.frames import ErrorCode, Request
 from resends.proxy import Connection
 
@@ -178,7 +178,9 @@ def list_speculation_cases() -> list[Case]:
 async def warm_up_connections(agent: Agent) -> None:
     agent.proxy.handler = Connection.forward_request
     await agent.wait_for_connections(
-        lambda: agent.process.execute_line(f"write prepared 0 {allocate_key()} {_RETURNING_CREDIT}")
+        lambda: agent.process.execute_line(f"write prepared 0 {allocate_key()} {_RETURNING_CREDIT}"),
+        # The control connection of Node.js is one of its pool.
+        len(HOSTS) + (agent.driver != "node"),
     )
 
 

@@ -11,7 +11,7 @@ work on 0.7.0. A bug with several cases has several verdicts. The bug's own file
 | [W2](W2-late-copy-of-a-write.md), [W13](W13-gocql-retry-policy.md), [W76](W76-repeated-speculative-cas.md), [W92](W92-speculative-append-applies-twice.md), [W221](W221-speculative-write-applies-twice.md) | impossible; insufficient |
 | [W54](W54-late-copy-of-truncate.md), [W84](W84-speculative-schema-change-fails.md), [U69](U69-speculative-truncate-fails.md) | insufficient |
 | [W18](W18-resend-after-schema-change.md) | impossible without a plug-in; insufficient |
-| [K14](K14-abort-by-another-role.md) | impossible |
+| [K14](K14-abort-by-another-role.md) | called impossible; fixed in 0.8.0 |
 | [K2](K2-undetected-rollback.md) | impossible |
 | [K7](K7-expiring-rows-fill-the-disk.md) | impossible |
 | [W9](W9-damaged-blocks-in-a-wide-partition.md) | impossible |

@@ -87,6 +87,7 @@ final class FakeCluster implements AutoCloseable {
 
     final List<Request> requests = new CopyOnWriteArrayList<>();
     final long[] clockOffsetsMillis;
+    volatile boolean hasOneZone;
     volatile Consumer<Request> handler = request -> {};
 
     private final EventLoopGroup eventLoop = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
@@ -214,7 +215,7 @@ final class FakeCluster implements AutoCloseable {
         return List.of(
                 Cell.ofText("cluster_name", "test"),
                 Cell.ofText("data_center", "dc1"),
-                Cell.ofText("rack", "z" + index),
+                Cell.ofText("rack", "z" + (hasOneZone ? 0 : index)),
                 Cell.ofText("release_version", "5.0.0"),
                 Cell.ofText("partitioner", "org.apache.cassandra.dht.Murmur3Partitioner"),
                 Cell.ofUuid("host_id", new UUID(0, index)),

@@ -332,6 +332,23 @@ class RondoClientTest {
     }
 
     @Test
+    void dependsOnNoSingleNodeForTheTimeOfAClusterWithOneZone() {
+        cluster.hasOneZone = true;
+        client = RondoClient.create(session);
+        try (CqlSession zoneSession = cluster.connect()) {
+            for (int index = 0; index < cluster.clockOffsetsMillis.length; index++) {
+                Arrays.fill(cluster.clockOffsetsMillis, 0);
+                cluster.clockOffsetsMillis[index] = Duration.ofDays(365).toMillis();
+                ClusterClock clock = new ClusterClock(zoneSession);
+
+                clock.synchronize().toCompletableFuture().join();
+
+                assertThat(clock.getTimeMillis() - System.currentTimeMillis()).isBetween(-60_000L, 60_000L);
+            }
+        }
+    }
+
+    @Test
     void followsCorrectionOfAllClocksButNotTheirError() {
         createWrite(WITHOUT_HEDGING, request -> {});
         long yearMillis = Duration.ofDays(365).toMillis();

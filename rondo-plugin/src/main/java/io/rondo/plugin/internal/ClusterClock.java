@@ -1,12 +1,15 @@
 package io.rondo.plugin.internal;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toCollection;
 import static java.util.stream.Collectors.toList;
 
 import com.datastax.oss.driver.api.core.CqlSession;
 import com.datastax.oss.driver.api.core.cql.SimpleStatement;
 import com.datastax.oss.driver.api.core.metadata.Node;
 import com.datastax.oss.driver.api.core.uuid.Uuids;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalLong;
@@ -23,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 public final class ClusterClock {
     private static final SimpleStatement TIME_QUERY = SimpleStatement.newInstance("SELECT now() FROM system.local");
 
+    private static final int MIN_SAMPLE_COUNT = 3;
     private static final long MIN_JUMP_MILLIS = TimeUnit.HOURS.toMillis(1);
 
     /** The cluster's time minus the monotonic clock: the newest, and the one in use before its last jump. */
@@ -53,13 +57,10 @@ public final class ClusterClock {
         return monotonicMillis + (isJumpWrong ? current.beforeJumpMillis : current.newestMillis);
     }
 
-    /** Adopts the median time of one node in each zone. Completes with false, changing nothing, if none answers. */
+    /** Adopts the median time of a few nodes. Completes with false, changing nothing, if none answers. */
     public CompletionStage<Boolean> synchronize() {
-        Set<String> zones = new HashSet<>();
-        List<CompletableFuture<OptionalLong>> samples = session.getMetadata().getNodes().values().stream()
-                .filter(node -> Connections.isConnected(session, node) && zones.add(String.valueOf(node.getRack())))
-                .map(this::sampleOffsetMillis)
-                .collect(toList());
+        List<CompletableFuture<OptionalLong>> samples =
+                selectNodes().stream().map(this::sampleOffsetMillis).collect(toList());
         return CompletableFuture.allOf(samples.toArray(new CompletableFuture<?>[0]))
                 .thenApply(ignored -> {
                     long[] sorted = samples.stream()
@@ -74,6 +75,22 @@ public final class ClusterClock {
                     setOffset(sorted[(sorted.length - 1) / 2]);
                     return true;
                 });
+    }
+
+    /** A random node of each zone, and further ones up to {@link #MIN_SAMPLE_COUNT}, so that no single node decides or fails the query. */
+    private Set<Node> selectNodes() {
+        List<Node> nodes = session.getMetadata().getNodes().values().stream()
+                .filter(node -> Connections.isConnected(session, node))
+                .collect(toCollection(ArrayList::new));
+        Collections.shuffle(nodes);
+        Set<String> zones = new HashSet<>();
+        Set<Node> selected = nodes.stream()
+                .filter(node -> zones.add(String.valueOf(node.getRack())))
+                .collect(toCollection(HashSet::new));
+        for (int index = 0; index < nodes.size() && selected.size() < MIN_SAMPLE_COUNT; index++) {
+            selected.add(nodes.get(index));
+        }
+        return selected;
     }
 
     private synchronized void setOffset(long offsetMillis) {
