@@ -1,9 +1,8 @@
 package io.rondo.feed;
 
 import io.rondo.cql.schema.Column;
-import io.rondo.cql.type.JsonWriter;
+import io.rondo.cql.type.Json;
 import io.rondo.cql.type.NativeType;
-import io.rondo.cql.type.Values;
 import java.math.BigInteger;
 import java.time.Instant;
 import java.util.List;
@@ -58,9 +57,7 @@ public final class ColumnValues {
     /** The value as {@code SELECT JSON} formats it. */
     public String getJson(String columnName) {
         int index = getIndex(columnName);
-        return Values.toText(new JsonWriter(_ -> {})
-                .writeValue(columns.get(index).type(), values.get(index))
-                .toArray());
+        return Json.format(columns.get(index).type(), values.get(index));
     }
 
     byte @Nullable [] getValue(int index) {

@@ -3,17 +3,22 @@ package io.rondo.feed;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.rondo.cql.schema.Column;
+import io.rondo.cql.type.DataType;
 import io.rondo.cql.type.JsonWriter;
+import io.rondo.cql.type.NativeType;
 import io.rondo.cql.type.Values;
+import io.rondo.protocol.bytes.ByteWriter;
 import java.io.IOException;
-import java.io.StringWriter;
 import java.io.UncheckedIOException;
 import java.io.Writer;
+import java.nio.BufferOverflowException;
 import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
@@ -22,32 +27,65 @@ public final class JsonLines {
     private static final JsonFactory FACTORY = new JsonFactory();
     private static final int TRANSACTIONS_PER_TASK = 64;
 
+    /** The text of a task or a value is kept in memory up to this length. A longer one goes to the output in parts. */
+    private static final int MAX_BUFFERED_LENGTH = 1 << 20;
+
+    /** Above the JSON of the largest row of text. Only nested map keys or the names of fields can make a value longer. */
+    private static final long MAX_VALUE_JSON_BYTES = 128 << 20;
+
+    private static final class BoundedText extends Writer {
+        final StringBuilder text = new StringBuilder();
+
+        @Override
+        public void write(char[] characters, int offset, int length) {
+            if (text.append(characters, offset, length).length() > MAX_BUFFERED_LENGTH) {
+                throw new BufferOverflowException();
+            }
+        }
+
+        @Override
+        public void flush() {}
+
+        @Override
+        public void close() {}
+    }
+
     private final JsonGenerator json;
 
     private JsonLines(Writer output) throws IOException {
-        json = FACTORY.createGenerator(output).setRootValueSeparator(null);
+        json = FACTORY.createGenerator(output)
+                .setRootValueSeparator(null)
+                .disable(JsonGenerator.Feature.AUTO_CLOSE_TARGET);
     }
 
     /** Formats {@code transactions} on all processors, and writes and flushes them. */
     public static void writeBatch(List<Transaction> transactions, Writer output) throws IOException {
-        List<String> texts =
-                transactions.stream().gather(Gatherers.windowFixed(TRANSACTIONS_PER_TASK)).toList().parallelStream()
-                        .map(JsonLines::formatTransactions)
-                        .toList();
-        for (String text : texts) {
-            output.write(text);
+        List<List<Transaction>> tasks = transactions.stream()
+                .gather(Gatherers.windowFixed(TRANSACTIONS_PER_TASK))
+                .toList();
+        List<Optional<String>> texts =
+                tasks.parallelStream().map(JsonLines::formatTransactions).toList();
+        for (int index = 0; index < tasks.size(); index++) {
+            if (texts.get(index).isPresent()) {
+                output.write(texts.get(index).orElseThrow());
+            } else {
+                new JsonLines(output).writeTransactions(tasks.get(index));
+            }
         }
         output.flush();
     }
 
-    private static String formatTransactions(List<Transaction> transactions) {
-        StringWriter text = new StringWriter();
+    /** Empty above {@link #MAX_BUFFERED_LENGTH}. */
+    private static Optional<String> formatTransactions(List<Transaction> transactions) {
+        BoundedText output = new BoundedText();
         try {
-            new JsonLines(text).writeTransactions(transactions);
+            new JsonLines(output).writeTransactions(transactions);
+            return Optional.of(output.text.toString());
+        } catch (BufferOverflowException _) {
+            return Optional.empty();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        return text.toString();
     }
 
     private void writeTransactions(List<Transaction> transactions) throws IOException {
@@ -140,10 +178,34 @@ public final class JsonLines {
         for (int index = 0; index < values.getColumns().size(); index++) {
             Column column = values.getColumns().get(index);
             json.writeFieldName(column.name());
-            json.writeRawValue(Values.toText(new JsonWriter(_ -> {})
-                    .writeValue(column.type(), values.getValue(index))
-                    .toArray()));
+            writeValue(column.type(), values.getValue(index));
         }
         json.writeEndObject();
+    }
+
+    /** A value above {@link #MAX_VALUE_JSON_BYTES} becomes the blob of its serialized form. */
+    private void writeValue(DataType type, byte @Nullable [] value) throws IOException {
+        ByteWriter text = new ByteWriter();
+        if (JsonWriter.writeWhile(type, value, part -> text.writeRaw(part).getLength() <= MAX_BUFFERED_LENGTH)) {
+            json.writeRawValue(Values.toText(text.toArray()));
+            return;
+        }
+        AtomicLong byteCount = new AtomicLong();
+        boolean isWithinLimit =
+                JsonWriter.writeWhile(type, value, part -> byteCount.addAndGet(part.length) <= MAX_VALUE_JSON_BYTES);
+        json.writeRawValue("");
+        try {
+            new JsonWriter(this::writePart).writeValue(isWithinLimit ? type : NativeType.BLOB, value);
+        } catch (UncheckedIOException e) {
+            throw e.getCause();
+        }
+    }
+
+    private void writePart(byte[] part) {
+        try {
+            json.writeRaw(Values.toText(part));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 }

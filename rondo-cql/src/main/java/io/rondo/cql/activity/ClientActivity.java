@@ -8,6 +8,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One client connection. Thread-safe. */
 public final class ClientActivity {
+    static final int MAX_TEXT_LENGTH = 200;
+
     final LoopActivity loop;
     final InetSocketAddress address;
     final RequestTotals totals = new RequestTotals();
@@ -60,6 +62,6 @@ public final class ClientActivity {
 
     /** Makes text from a client fit for a log line or a terminal. */
     static String sanitizeText(String text) {
-        return "%.200s".formatted(text).replaceAll("\\p{Cc}", " ");
+        return ("%." + MAX_TEXT_LENGTH + "s").formatted(text).replaceAll("\\p{Cc}", " ");
     }
 }

@@ -86,8 +86,10 @@ public final class TopCollector {
         }
         List<Column> columns = table.getPartitionKey();
         String key = IntStream.range(0, columns.size())
-                .mapToObj(index ->
-                        Json.format(columns.get(index).type(), Partition.getKeyValue(rowKey, index, columns.size())))
+                .mapToObj(index -> Json.formatPrefix(
+                        columns.get(index).type(),
+                        Partition.getKeyValue(rowKey, index, columns.size()),
+                        ClientActivity.MAX_TEXT_LENGTH))
                 .collect(Collectors.joining(", "));
         return new NamedPartition(table.toString(), ClientActivity.sanitizeText(key));
     }

@@ -109,13 +109,11 @@ public final class SourceTable {
     }
 
     public static String formatValue(DataType type, byte @Nullable [] value) {
-        String text;
         try {
-            text = Json.format(type, value == null ? null : type.normalize(value));
+            return Json.formatPrefix(type, value == null ? null : type.normalize(value), MAX_KEY_VALUE_LENGTH);
         } catch (CqlException _) {
-            text = Json.format(NativeType.BLOB, value);
+            return Json.formatPrefix(NativeType.BLOB, value, MAX_KEY_VALUE_LENGTH);
         }
-        return ("%." + MAX_KEY_VALUE_LENGTH + "s").formatted(text);
     }
 
     /** The selected TTL of the column at {@code position}, or null. */

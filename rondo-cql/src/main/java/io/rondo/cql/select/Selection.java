@@ -76,12 +76,13 @@ record Selection(List<ColumnSpec> columns, List<Term> terms, List<Aggregate> agg
         List<DataType> types = columns.stream().map(ColumnSpec::type).toList();
         Term json = new Term(NativeType.TEXT, bindings -> {
             long outerBytes = bindings.getLiveBytes();
-            return bindings.createJsonWriter("size in bytes of a result row", Limits.MAX_RESULT_BYTES)
-                    .writeObject(names, types, index -> {
+            return bindings.writeJson(
+                    "size in bytes of a result row",
+                    Limits.MAX_RESULT_BYTES,
+                    writer -> writer.writeObject(names, types, index -> {
                         bindings.setLiveBytes(outerBytes);
                         return terms.get(index).evaluate(bindings);
-                    })
-                    .toArray();
+                    }));
         });
         return new Selection(
                 List.of(layout.describe("[json]", NativeType.TEXT)), List.of(json), aggregates, sourceColumns);

@@ -13,6 +13,7 @@ import io.rondo.cql.type.JsonWriter;
 import io.rondo.cql.type.NativeType;
 import io.rondo.protocol.ring.ClockGaps;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -133,13 +134,15 @@ public final class Bindings {
         execution.getCostMeter().addComputation(Costs.estimateTerm(byteCount));
     }
 
-    /** A writer that counts its memory, and names {@code quantity} in the error for more than {@code maxBytes}. */
-    public JsonWriter createJsonWriter(String quantity, int maxBytes) {
-        return new JsonWriter(length -> {
-            Limits.check(quantity, length, maxBytes);
-            reserveBuffer(length);
-            addComputation(0);
-        });
+    /** The text that {@code content} writes. Counts its memory, and names {@code quantity} in the error for more than {@code maxBytes}. */
+    public byte[] writeJson(String quantity, int maxBytes, Consumer<JsonWriter> content) {
+        return JsonWriter.writeToArray(
+                length -> {
+                    Limits.check(quantity, length, maxBytes);
+                    reserveBuffer(length);
+                    addComputation(0);
+                },
+                content);
     }
 
     public void setOwnRow(StoredColumn.OwnRow newOwnRow) {

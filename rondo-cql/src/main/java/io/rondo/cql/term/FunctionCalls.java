@@ -91,9 +91,10 @@ final class FunctionCalls {
                 Term argument = compileArgument(null).requireImmediate("to_json");
                 yield new Term(
                         NativeType.TEXT,
-                        bindings -> bindings.createJsonWriter("size in bytes of a JSON value", Limits.MAX_REQUEST_BYTES)
-                                .writeValue(argument.type(), argument.evaluate(bindings))
-                                .toArray());
+                        bindings -> bindings.writeJson(
+                                "size in bytes of a JSON value",
+                                Limits.MAX_REQUEST_BYTES,
+                                writer -> writer.writeValue(argument.type(), argument.evaluate(bindings))));
             }
             case "fromjson" -> {
                 if (hint == null) {

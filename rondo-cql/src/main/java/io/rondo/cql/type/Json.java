@@ -37,7 +37,15 @@ public final class Json {
     private Json() {}
 
     public static String format(DataType type, byte @Nullable [] value) {
-        return Values.toText(new JsonWriter(_ -> {}).writeValue(type, value).toArray());
+        return Values.toText(JsonWriter.writeToArray(_ -> {}, writer -> writer.writeValue(type, value)));
+    }
+
+    /** The first {@code maxLength} characters of {@link #format}, whose whole text can be exponentially longer than {@code value}. */
+    public static String formatPrefix(DataType type, byte @Nullable [] value, int maxLength) {
+        StringBuilder text = new StringBuilder();
+        JsonWriter.writeWhile(
+                type, value, part -> text.append(Values.toText(part)).length() < maxLength);
+        return text.substring(0, Math.min(text.length(), maxLength));
     }
 
     public static byte @Nullable [] parse(DataType type, String json) {

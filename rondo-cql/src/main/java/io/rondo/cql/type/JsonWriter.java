@@ -6,31 +6,66 @@ import io.rondo.cql.priority.LowPriorityThread;
 import io.rondo.protocol.bytes.ByteWriter;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Writes values as JSON in UTF-8. A map key is quoted again at each level of nesting, so the output can grow exponentially. */
 public final class JsonWriter {
     private static final int QUOTED_PART_LENGTH = 8192;
 
-    private final ByteWriter output = Writers.create(64);
-    private final LongConsumer lengthCheck;
-
-    /** @param lengthCheck gets the length in bytes that the output is about to reach, and throws to refuse it */
-    public JsonWriter(LongConsumer lengthCheck) {
-        this.lengthCheck = lengthCheck;
+    private static final class OutputEndedException extends RuntimeException {
+        OutputEndedException() {
+            super(null, null, false, false);
+        }
     }
 
-    public byte[] toArray() {
-        return output.toArray();
+    private final Consumer<byte[]> output;
+
+    /** The number of quoted map keys that enclose the current position. */
+    private int keyDepth;
+
+    /** @param output gets the text in parts of whole characters, and throws to refuse one */
+    public JsonWriter(Consumer<byte[]> output) {
+        this.output = output;
     }
 
-    public JsonWriter writeValue(DataType type, byte @Nullable [] value) {
+    /**
+     * The text that {@code content} writes.
+     *
+     * @param lengthCheck gets the length in bytes that the text is about to reach, and throws to refuse it
+     */
+    public static byte[] writeToArray(LongConsumer lengthCheck, Consumer<JsonWriter> content) {
+        ByteWriter text = Writers.create(64);
+        content.accept(new JsonWriter(part -> {
+            lengthCheck.accept((long) text.getLength() + part.length);
+            text.writeRaw(part);
+        }));
+        return text.toArray();
+    }
+
+    /** Passes the text of {@code value} to {@code output} until that returns false. Returns whether it has passed all of it. */
+    public static boolean writeWhile(DataType type, byte @Nullable [] value, Predicate<byte[]> output) {
+        try {
+            new JsonWriter(part -> {
+                        if (!output.test(part)) {
+                            throw new OutputEndedException();
+                        }
+                    })
+                    .writeValue(type, value);
+            return true;
+        } catch (OutputEndedException _) {
+            return false;
+        }
+    }
+
+    public void writeValue(DataType type, byte @Nullable [] value) {
         if (value == null) {
             writeText("null");
-            return this;
+            return;
         }
         LowPriorityThread.pauseIfDue();
         switch (type) {
@@ -57,11 +92,10 @@ public final class JsonWriter {
                         "]");
             }
         }
-        return this;
     }
 
     /** Writes a row or a user-defined value. A name with capitals is quoted as in CQL. */
-    public JsonWriter writeObject(List<String> names, List<DataType> types, IntFunction<byte @Nullable []> values) {
+    public void writeObject(List<String> names, List<DataType> types, IntFunction<byte @Nullable []> values) {
         writeList(
                 "{",
                 names.size(),
@@ -72,7 +106,6 @@ public final class JsonWriter {
                     writeValue(types.get(index), values.apply(index));
                 },
                 "}");
-        return this;
     }
 
     private void writeList(String prefix, int count, IntConsumer elementWriter, String suffix) {
@@ -87,13 +120,14 @@ public final class JsonWriter {
     }
 
     private void writeEntry(MapType map, byte[] key, byte[] value) {
-        String keyText = Values.toText(new JsonWriter(length -> lengthCheck.accept(output.getLength() + length))
-                .writeValue(map.key(), key)
-                .toArray());
-        if (keyText.startsWith("\"")) {
-            writeText(keyText);
+        if (map.key() instanceof NativeType scalar && isQuoted(scalar)) {
+            writeScalar(scalar, key);
         } else {
-            writeQuoted(keyText);
+            writeText("\"");
+            keyDepth++;
+            writeValue(map.key(), key);
+            keyDepth--;
+            writeText("\"");
         }
         writeText(": ");
         writeValue(map.value(), value);
@@ -101,32 +135,44 @@ public final class JsonWriter {
 
     private void writeScalar(NativeType type, byte[] value) {
         String text = ValueText.format(type, value);
-        if (type.isNumeric() || type == NativeType.BOOLEAN) {
-            writeText(text.equals("NaN") || text.endsWith("Infinity") ? "null" : text);
-        } else {
+        if (isQuoted(type)) {
             writeQuoted(type == NativeType.TIMESTAMP ? text.replace('T', ' ') : text);
+        } else {
+            writeText(text.equals("NaN") || text.endsWith("Infinity") ? "null" : text);
         }
+    }
+
+    private static boolean isQuoted(NativeType type) {
+        return !type.isNumeric() && type != NativeType.BOOLEAN;
     }
 
     private void writeQuoted(String text) {
         writeText("\"");
+        writeEscaped(text, keyDepth + 1);
+        writeText("\"");
+    }
+
+    private void writeText(String text) {
+        if (keyDepth == 0) {
+            output.accept(Values.ofText(text));
+        } else {
+            writeEscaped(text, keyDepth);
+        }
+    }
+
+    private void writeEscaped(String text, int escapeCount) {
         int start = 0;
         while (start < text.length()) {
             LowPriorityThread.pauseIfDue();
             // A part must not end inside a surrogate pair.
             int end = text.offsetByCodePoints(Math.min(text.length() - 1, start + QUOTED_PART_LENGTH), 1);
-            writeBytes(JsonStringEncoder.getInstance().quoteAsUTF8(text.substring(start, end)));
+            byte[] part = JsonStringEncoder.getInstance().quoteAsUTF8(text.substring(start, end));
+            if (escapeCount == 1) {
+                output.accept(part);
+            } else {
+                writeEscaped(Values.toText(part), escapeCount - 1);
+            }
             start = end;
         }
-        writeText("\"");
-    }
-
-    private void writeText(String text) {
-        writeBytes(Values.ofText(text));
-    }
-
-    private void writeBytes(byte[] bytes) {
-        lengthCheck.accept((long) output.getLength() + bytes.length);
-        output.writeRaw(bytes);
     }
 }
