@@ -7,6 +7,7 @@ import com.google.re2j.Pattern;
 import io.rondo.cql.row.Limits;
 import io.rondo.cql.row.RowView;
 import io.rondo.cql.schema.Column;
+import io.rondo.cql.schema.Constraint;
 import io.rondo.cql.schema.Table;
 import io.rondo.cql.syntax.CheckRule;
 import io.rondo.cql.syntax.Expression;
@@ -28,6 +29,7 @@ public final class CompiledRule {
     private static final int PARSED_BYTES_PER_STEP = 4;
 
     private static final int MAX_TABLE_BYTES = 2 << 20;
+    private static final int MAX_TABLE_COMPILATION_STEPS = 8_000_000;
 
     private final Column column;
     private final CheckRule rule;
@@ -83,6 +85,24 @@ public final class CompiledRule {
         return rules;
     }
 
+    /** Refuses new {@code constraints} of one table whose patterns take too long to compile. Stored ones can exceed this limit. */
+    public static void checkCompilationSteps(List<Constraint> constraints) {
+        Limits.check(
+                "number of steps to compile the regular expressions of a table",
+                estimateCompilationSteps(constraints),
+                MAX_TABLE_COMPILATION_STEPS);
+    }
+
+    static long estimateCompilationSteps(List<Constraint> constraints) {
+        return constraints.stream()
+                .flatMap(constraint -> constraint.rules().stream())
+                .filter(rule -> rule.kind() == CheckRule.Kind.REGEXP)
+                .distinct()
+                .mapToLong(rule ->
+                        Regexps.estimateSteps(requireNonNull(rule.operand()).text()))
+                .sum();
+    }
+
     public String formatCql() {
         return rule.formatCql(column.name());
     }
@@ -113,7 +133,7 @@ public final class CompiledRule {
 
     /** Roughly the bytes that this rule takes on the heap. */
     int estimateHeapBytes() {
-        return 256 + (pattern == null ? 0 : 128 * pattern.programSize());
+        return 256 + (pattern == null ? 0 : Regexps.estimateHeapBytes(pattern));
     }
 
     /** Returns null if {@code row} satisfies this rule, and otherwise a remark for the error, which may be empty. It shows no value. */
@@ -149,7 +169,7 @@ public final class CompiledRule {
             case REGEXP -> {
                 steps.addSteps(
                         (1L + value.getLength()) * requireNonNull(pattern).programSize());
-                yield pattern.matches(decodeText(value, steps)) == (rule.operator() == Operator.EQUAL);
+                yield Regexps.testMatch(pattern, decodeText(value, steps)) == (rule.operator() == Operator.EQUAL);
             }
         };
     }

@@ -2,8 +2,11 @@ package io.rondo.cql.command;
 
 import static io.rondo.cql.CqlException.invalid;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.re2j.Pattern;
 import com.google.re2j.PatternSyntaxException;
+import io.rondo.cql.priority.LowPriorityThread;
 import java.util.regex.MatchResult;
 
 /**
@@ -21,9 +24,66 @@ final class Regexps {
     private static final java.util.regex.Pattern REPETITION =
             java.util.regex.Pattern.compile("(\\)|\\\\E)?\\{(?:\\d+,)?(\\d+),?}");
 
+    private static final int MAX_CACHED_BYTES = 16 << 20;
+
+    /** Commands of release 0.7.0 can carry one pattern in hundreds of {@link RowConstraints}. */
+    private static final Cache<String, Pattern> CACHE = Caffeine.newBuilder()
+            .executor(Runnable::run)
+            .maximumWeight(MAX_CACHED_BYTES)
+            .<String, Pattern>weigher((text, pattern) -> 2 * text.length() + estimateHeapBytes(pattern))
+            .build();
+
+    /** Lets a {@link LowPriorityThread} pause during a match. */
+    private record PausingText(String text) implements CharSequence {
+        @Override
+        public int length() {
+            return text.length();
+        }
+
+        @Override
+        public char charAt(int index) {
+            LowPriorityThread.pauseIfDue();
+            return text.charAt(index);
+        }
+
+        @Override
+        public CharSequence subSequence(int start, int end) {
+            return text.subSequence(start, end);
+        }
+
+        @Override
+        public String toString() {
+            return text;
+        }
+    }
+
     private Regexps() {}
 
     static Pattern compilePattern(String text) {
+        return CACHE.get(text, Regexps::compileUncached);
+    }
+
+    /** Whether {@code pattern} matches all of {@code text}. */
+    static boolean testMatch(Pattern pattern, String text) {
+        return pattern.matcher(new PausingText(text)).matches();
+    }
+
+    static int estimateHeapBytes(Pattern pattern) {
+        return 128 * pattern.programSize();
+    }
+
+    /** The work of {@link #compilePattern}, in the steps of a {@link StepCounter}. */
+    static long estimateSteps(String text) {
+        return new RegexpCost(text).getStepCount()
+                + (long) Math.min(estimateCopyCount(text) * text.length(), MAX_EXPANDED_LENGTH);
+    }
+
+    private static Pattern compileUncached(String text) {
+        if (new RegexpCost(text).isEndless()) {
+            throw invalid(
+                    "The regular expression '%.100s' ignores the case of a character from U+%X to U+%X, which is not supported; write its class as (?-i:[...]), or leave those out"
+                            .formatted(text, RegexpCost.FIRST_UNFOLDABLE, RegexpCost.LAST_UNFOLDABLE));
+        }
         try {
             Pattern pattern =
                     estimateCopyCount(text) * text.length() <= MAX_EXPANDED_LENGTH ? Pattern.compile(text) : null;

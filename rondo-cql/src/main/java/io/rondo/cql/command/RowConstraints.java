@@ -4,6 +4,7 @@ import static io.rondo.cql.CqlException.invalid;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import io.rondo.cql.row.Limits;
 import io.rondo.cql.row.Partition;
 import io.rondo.cql.row.RowView;
 import io.rondo.cql.row.TableLayout;
@@ -48,7 +49,14 @@ public final class RowConstraints {
     /** Each statement of a batch adds its constraints to a set. */
     private final int hash;
 
-    private RowConstraints(byte[] encoded) {
+    /** This and {@link #compilationSteps} are not encoded, because only a coordinator uses them. */
+    private final int tableId;
+
+    private final long compilationSteps;
+
+    private RowConstraints(byte[] encoded, int tableId, long compilationSteps) {
+        this.tableId = tableId;
+        this.compilationSteps = compilationSteps;
         this.encoded = encoded;
         hash = Arrays.hashCode(encoded);
     }
@@ -66,7 +74,25 @@ public final class RowConstraints {
                 .toList();
         Table excerpt =
                 new Table(table.keyspace(), table.name(), table.id(), columns, 0, 0, "").withConstraints(constraints);
-        return new RowConstraints(SchemaCodec.encodeTable(excerpt));
+        return new RowConstraints(
+                SchemaCodec.encodeTable(excerpt), table.id(), CompiledRule.estimateCompilationSteps(constraints));
+    }
+
+    /**
+     * Refuses a request whose patterns would block a replica that has cached none of them. A single table has had its own limit since release
+     * 0.8.0, and an older one stays writable.
+     */
+    public static void checkCompilationSteps(List<RowConstraints> requestConstraints) {
+        long stepCount = 0;
+        boolean isSingleTable = true;
+        for (int index = 0; index < requestConstraints.size(); index++) {
+            stepCount += requestConstraints.get(index).compilationSteps;
+            isSingleTable &= requestConstraints.get(index).tableId == requestConstraints.getFirst().tableId;
+        }
+        if (!isSingleTable) {
+            Limits.check("number of steps to compile the regular expressions of the request", stepCount, (int)
+                    StepCounter.MAX_STEPS);
+        }
     }
 
     public int getEncodedLength() {
@@ -106,7 +132,7 @@ public final class RowConstraints {
     }
 
     static RowConstraints read(ByteReader reader) {
-        return new RowConstraints(reader.readBytes());
+        return new RowConstraints(reader.readBytes(), 0, 0);
     }
 
     @Override

@@ -34,12 +34,15 @@ public final class ConstraintEditor {
         List<Constraint> constraints = new ArrayList<>(table.constraints());
         constraints.removeAll(previous);
         if (!rules.isEmpty()) {
-            checkRules(column, rules);
             boolean needsValidation = validation != null
                     && validated.stream()
                             .noneMatch(constraint -> constraint.rules().containsAll(rules));
             constraints.addAll(needsValidation ? validated : List.of());
             constraints.add(new Constraint(column.id(), rules, needsValidation ? validation : null));
+            if (constraints.getLast().hasPattern()) {
+                CompiledRule.checkCompilationSteps(constraints);
+            }
+            checkRules(column, rules);
         }
         return table.withConstraints(constraints);
     }

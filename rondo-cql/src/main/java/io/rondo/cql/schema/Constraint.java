@@ -33,6 +33,10 @@ public record Constraint(
         return validation == null;
     }
 
+    public boolean hasPattern() {
+        return rules.stream().anyMatch(rule -> rule.kind() == CheckRule.Kind.REGEXP);
+    }
+
     public Constraint withValidation(@Nullable Validation newValidation) {
         return new Constraint(columnId, rules, newValidation);
     }

@@ -352,6 +352,7 @@ final class ProgramBuilder implements Bindings.ErrorCollector {
                 estimatedSelects.isEmpty() ? null : new ResultEstimate(resultColumnCount, drain(estimatedSelects)));
         feedTableIds.clear();
         constraints.clear();
+        RowConstraints.checkCompilationSteps(epilogue.constraints());
         return epilogue;
     }
 
