@@ -19,6 +19,7 @@ public final class LowPriorityService {
     private final LowPriorityScheduler dataScheduler;
     private final LowPriorityScheduler metadataScheduler;
     private final LowPriorityScheduler computationScheduler;
+    private final LowPriorityScheduler scanScheduler;
     private final Executor readerThreads;
     private final Executor hashThread;
 
@@ -39,6 +40,8 @@ public final class LowPriorityService {
                 nanoClock);
         computationScheduler = new LowPriorityScheduler(
                 pools.createPool("expensive-computation-", loopCount, dataThrottle, false), dataThrottle, nanoClock);
+        scanScheduler = new LowPriorityScheduler(
+                pools.createPool("expensive-scan-", loopCount, dataThrottle, false), dataThrottle, nanoClock);
         readerThreads = pools.createPool("expensive-read-", loopCount, dataThrottle, true);
         hashThread = pools.createPool("login-", 1, metadataThrottle, true);
     }
@@ -61,6 +64,11 @@ public final class LowPriorityService {
     /** For statements whose expressions can occupy a thread for a minute. */
     public LowPriorityScheduler getComputationScheduler() {
         return computationScheduler;
+    }
+
+    /** For the node's own scans. The test of one stored value against a constraint can occupy a thread for minutes. */
+    public LowPriorityScheduler getScanScheduler() {
+        return scanScheduler;
     }
 
     /** Counts a request that has ended without a job. */

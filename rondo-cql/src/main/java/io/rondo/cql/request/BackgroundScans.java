@@ -33,7 +33,7 @@ final class BackgroundScans {
 
     BackgroundScans(Environment environment) {
         this.environment = environment;
-        scanExecutor = environment.lowPriority().getDataScheduler().createExecutor();
+        scanExecutor = environment.lowPriority().getScanScheduler().createExecutor();
         environment.cluster().addListener((change, address) -> {
             if (change == ClusterView.Change.DOWN) {
                 downAddresses.add(address);
