@@ -17,7 +17,7 @@ An index has a table ID, and its entries are ordinary rows under it. So `DROP`, 
 
 The invariant is that every live row has an entry, and that a unique entry names the only live row with its value.
 
-An entry copies the write time and TTL of its cell. That of a clustering value copies each cell that may be the row's last: a later gap in cluster time can extend a newer
+An entry copies the write time and TTL of its cell, and a unique one [lasts a day longer](bugs/W237-expired-unique-value-has-two-owners.md). That of a clustering value copies each cell that may be the row's last: a later gap in cluster time can extend a newer
 cell and not an older one, so the one with the latest expiry today is not enough. An entry that would not change is not written, which keeps most updates on one token.
 
 ## Writes

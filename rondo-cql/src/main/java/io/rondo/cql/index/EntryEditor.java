@@ -1,5 +1,7 @@
 package io.rondo.cql.index;
 
+import io.rondo.cql.CqlException;
+import io.rondo.cql.row.Limits;
 import io.rondo.cql.row.StoredRow;
 import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Row;
@@ -19,6 +21,7 @@ final class EntryEditor {
 
     private final long timestampMicros;
     private final NavigableSet<byte[]> neededKeys = new TreeSet<>(Keys.ORDER);
+    private long ownerKeyBytes;
     private boolean isComplete = true;
     private boolean hasMetHold;
 
@@ -65,7 +68,7 @@ final class EntryEditor {
         // No command of a batch can have declared an owner that the batch itself has written.
         if (ownerKey != null
                 && !Arrays.equals(ownerKey, entry.rowKey())
-                && (buffer.isWritten(ownerKey) || requireKeys(List.of(ownerKey)))) {
+                && (buffer.isWritten(ownerKey) || requireOwnerKey(layout, ownerKey))) {
             Entry ownerEntry = createEntry(layout, ownerKey, buffer.get(ownerKey));
             if (ownerEntry != null && ownerEntry.hasKey(entry.key())) {
                 return ownerKey;
@@ -97,6 +100,17 @@ final class EntryEditor {
         return encodedRow != null
                 && StoredRow.decode(encodedRow, timestampMicros, buffer.getClockGaps())
                         .isLive();
+    }
+
+    /** The result and the next attempt hold these keys. The error states no size, which would reveal stored values. */
+    private boolean requireOwnerKey(IndexLayout layout, byte[] ownerKey) {
+        ownerKeyBytes += neededKeys.contains(ownerKey) ? 0 : ownerKey.length;
+        if (ownerKeyBytes > Limits.MAX_REQUEST_BYTES && layout.isRelease08()) {
+            throw CqlException.invalid(
+                    "The size in bytes of the keys of the rows that have or had the written unique values is above the limit of %d; nothing was applied"
+                            .formatted(Limits.MAX_REQUEST_BYTES));
+        }
+        return requireKeys(List.of(ownerKey));
     }
 
     private boolean requireKeys(List<byte[]> keys) {

@@ -23,18 +23,21 @@ import io.rondo.protocol.bytes.ByteReader;
 import io.rondo.protocol.bytes.ByteView;
 import io.rondo.protocol.bytes.ByteWriter;
 import io.rondo.protocol.ring.ClockGaps;
+import io.rondo.protocol.ring.FeatureLevel;
 import io.rondo.protocol.row.Row;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Derives the entries of one index from table rows. A command can carry it, because replicas have no schema.
  *
  * <p>Each indexed value is a partition under the ID of the index. In a unique index, that has one entry, which stores the key of its row.
- * Otherwise it has one entry for each row, whose key ends with that of the row. An entry is a {@link StoredRow} that expires with its value.
+ * Otherwise it has one entry for each row, whose key ends with that of the row. An entry is a {@link StoredRow} that expires with its value,
+ * or {@link #UNIQUE_RETENTION_SECONDS} later.
  */
 public final class IndexLayout {
     /** A longer encoding of a value is replaced by its SHA-256. */
@@ -42,6 +45,12 @@ public final class IndexLayout {
 
     /** An entry that would need more cells to expire with its row never expires. */
     private static final int MAX_EXPIRING_CELLS = 16;
+
+    /**
+     * How long a unique entry outlives its value. The token of the former owner may be at an earlier time than that of the entry, so a claim
+     * must find that row and read it, which orders both. See journal/bugs/W237-expired-unique-value-has-two-owners.md.
+     */
+    static final int UNIQUE_RETENTION_SECONDS = 24 * 60 * 60;
 
     /** The only cell that does not keep a row alive. */
     private static final int ROW_KEY_CELL = Cell.EXACT_CLUSTERING;
@@ -65,7 +74,11 @@ public final class IndexLayout {
     private final Index index;
     private final Column column;
 
-    private IndexLayout(Table excerpt, byte[] encodedExcerpt, int[] droppedColumnIds) {
+    /** False if commands must be encoded and evaluated as by release 0.7.0. */
+    private final boolean isRelease08;
+
+    private IndexLayout(Table excerpt, byte[] encodedExcerpt, int[] droppedColumnIds, boolean isRelease08) {
+        this.isRelease08 = isRelease08;
         this.excerpt = excerpt;
         this.encodedExcerpt = encodedExcerpt;
         this.droppedColumnIds = droppedColumnIds;
@@ -92,19 +105,34 @@ public final class IndexLayout {
         Table excerpt =
                 new Table(table.keyspace(), table.name(), table.id(), columns, 0, 0, "").withIndexes(List.of(index));
         return new IndexLayout(
-                excerpt, SchemaCodec.encodeTable(excerpt), TableLayout.of(table).droppedColumnIds());
+                excerpt, SchemaCodec.encodeTable(excerpt), TableLayout.of(table).droppedColumnIds(), true);
     }
 
+    /** The form that a command may carry at {@code level}. */
+    IndexLayout adaptTo(FeatureLevel level) {
+        return level.supportsRelease08() ? this : new IndexLayout(excerpt, encodedExcerpt, droppedColumnIds, false);
+    }
+
+    /** An empty array, which is no excerpt, marks the form of release 0.8.0. */
     static void write(ByteWriter writer, IndexLayout layout) {
+        if (layout.isRelease08) {
+            writer.writeBytes(new byte[0]);
+        }
         writer.writeBytes(layout.encodedExcerpt).writeVarint(layout.droppedColumnIds.length);
         Arrays.stream(layout.droppedColumnIds).forEach(writer::writeVarint);
     }
 
     static IndexLayout read(ByteReader reader) {
-        byte[] encodedExcerpt = reader.readBytes();
+        byte[] firstArray = reader.readBytes();
+        boolean isRelease08 = firstArray.length == 0;
+        byte[] encodedExcerpt = isRelease08 ? reader.readBytes() : firstArray;
         int[] droppedColumnIds = new int[reader.readCount()];
         Arrays.setAll(droppedColumnIds, _ -> reader.readVarint());
-        return new IndexLayout(SchemaCodec.decodeTable(encodedExcerpt), encodedExcerpt, droppedColumnIds);
+        return new IndexLayout(SchemaCodec.decodeTable(encodedExcerpt), encodedExcerpt, droppedColumnIds, isRelease08);
+    }
+
+    boolean isRelease08() {
+        return isRelease08;
     }
 
     public Index getIndex() {
@@ -178,9 +206,12 @@ public final class IndexLayout {
                     lastingCells.getFirst().getWriteMicros(),
                     0));
         }
+        long retentionMicros =
+                index.isUnique() && isRelease08 ? TimeUnit.SECONDS.toMicros(UNIQUE_RETENTION_SECONDS) : 0;
         for (int cellIndex = 0; cellIndex < lastingCells.size(); cellIndex++) {
             Cell cell = lastingCells.get(cellIndex);
-            encoder.addCell(Cell.ofTtlMicros(cellIndex, null, EMPTY_VALUE, cell.getWriteMicros(), cell.getTtlMicros()));
+            long ttlMicros = cell.getTtlMicros() == 0 ? 0 : cell.getTtlMicros() + retentionMicros;
+            encoder.addCell(Cell.ofTtlMicros(cellIndex, null, EMPTY_VALUE, cell.getWriteMicros(), ttlMicros));
         }
         return new Entry(getEntryKey(getPartition(value), rowKey), encoder.toArray(), rowKey);
     }
@@ -198,8 +229,13 @@ public final class IndexLayout {
 
     /** The indexed value of a row that has an entry, as a relation. */
     String formatValue(byte[] rowKey, StoredRow row) {
+        byte[] value = findValue(rowKey, row);
         return ("%s = %." + MAX_FORMATTED_LENGTH + "s")
-                .formatted(Identifiers.quoteName(column.name()), Json.format(column.type(), findValue(rowKey, row)));
+                .formatted(
+                        Identifiers.quoteName(column.name()),
+                        isRelease08
+                                ? Json.formatPrefix(column.type(), value, MAX_FORMATTED_LENGTH)
+                                : Json.format(column.type(), value));
     }
 
     @Override

@@ -15,9 +15,11 @@ import io.rondo.protocol.api.Command;
 import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.bytes.ByteReader;
 import io.rondo.protocol.bytes.ByteView;
+import io.rondo.protocol.ring.FeatureLevel;
 import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Span;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -65,7 +67,9 @@ public final class IndexedWrite implements WriteInterceptor {
 
     @Override
     public void submitWrite(CommandSink sink, Command write, Callback<byte[]> callback) {
-        List<IndexLayout> layoutList = List.copyOf(layouts);
+        FeatureLevel level = execution.getCluster().getFeatureLevel();
+        List<IndexLayout> layoutList =
+                layouts.stream().map(layout -> layout.adaptTo(level)).toList();
         int byteLimit = Math.ceilDiv(DELETED_SLICE_BYTES, Math.max(1, deletedSlices.size()));
         List<Span> limitedSlices = deletedSlices.stream()
                 .map(slice -> new Span(slice.start(), slice.end(), false, Span.UNLIMITED, byteLimit))
@@ -88,19 +92,24 @@ public final class IndexedWrite implements WriteInterceptor {
                 });
     }
 
-    /** The rows of {@code write} have been measured, but not those that {@code command} adds. Entries are small. */
+    /** The rows of {@code write} have been measured, but not those that {@code command} adds. A unique entry holds the key of its row. */
     private void checkSizeAndSubmit(
             CommandSink sink, Command write, IndexedCommand command, Callback<byte[]> callback) {
         if (InputSizeCheck.isNeeded(command.getReads())) {
-            List<Span> rowReads = command.getReads().stream()
-                    .filter(span -> layouts.stream().noneMatch(layout -> layout.isEntryKey(span.start())))
+            List<Span> measuredReads = command.getReads().stream()
+                    .filter(span -> !isHoldKey(span.start()))
                     .toList();
-            if (rowReads.size() > write.getReads().size() && InputSizeCheck.isNeeded(rowReads)) {
-                InputSizeCheck.run(execution, rowReads, () -> sink.submit(command, callback));
+            if (measuredReads.size() > write.getReads().size() && InputSizeCheck.isNeeded(measuredReads)) {
+                InputSizeCheck.run(execution, measuredReads, () -> sink.submit(command, callback));
                 return;
             }
         }
         sink.submit(command, callback);
+    }
+
+    private boolean isHoldKey(byte[] key) {
+        return layouts.stream().anyMatch(layout -> layout.isEntryKey(key))
+                && Arrays.equals(key, InsertHold.getKey(key));
     }
 
     /** The response does not wait for it, and a failure only leaves entries that queries skip. */
@@ -110,7 +119,12 @@ public final class IndexedWrite implements WriteInterceptor {
                 List<EntryReference> references = staleEntries.stream()
                         .filter(reference -> layout.isEntryKey(reference.entryKey()))
                         .toList();
-                var _ = RepairCommand.repairEntries(sink, layout, references, schemaVersion);
+                var _ = RepairCommand.repairEntries(
+                        sink,
+                        layout,
+                        references,
+                        schemaVersion,
+                        execution.getCluster().getFeatureLevel());
             }
         }
     }

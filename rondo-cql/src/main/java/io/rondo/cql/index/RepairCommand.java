@@ -8,6 +8,7 @@ import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.api.Workspace;
 import io.rondo.protocol.bytes.ByteReader;
 import io.rondo.protocol.bytes.ByteWriter;
+import io.rondo.protocol.ring.FeatureLevel;
 import io.rondo.protocol.row.Span;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,8 +20,8 @@ import org.slf4j.LoggerFactory;
 
 /** Makes entries agree with their rows: it writes those whose row has their value, and deletes the others. Any node may send it at any time. */
 public final class RepairCommand implements Command {
-    /** So few rows need no limit on their size. */
-    private static final int MAX_REFERENCE_COUNT = Limits.MAX_INPUT_BYTES / Limits.MAX_REQUEST_BYTES;
+    /** So few rows need no limit on their size. The repair of a unique entry can read two. */
+    private static final int MAX_ROW_COUNT = Limits.MAX_INPUT_BYTES / Limits.MAX_REQUEST_BYTES;
 
     private static final Logger LOGGER = LoggerFactory.getLogger(RepairCommand.class);
 
@@ -51,17 +52,22 @@ public final class RepairCommand implements Command {
      * @param schemaVersion the one from which {@code layout} was derived
      */
     public static CompletableFuture<List<Duplicate>> repairEntries(
-            CommandSink sink, IndexLayout layout, List<EntryReference> references, long schemaVersion) {
+            CommandSink sink,
+            IndexLayout layout,
+            List<EntryReference> references,
+            long schemaVersion,
+            FeatureLevel level) {
+        IndexLayout carriedLayout = layout.adaptTo(level);
         List<Duplicate> duplicates = new ArrayList<>();
         CompletableFuture<?> progress = CompletableFuture.completedFuture(true);
         for (List<EntryReference> batch : references.stream()
-                .gather(Gatherers.windowFixed(MAX_REFERENCE_COUNT))
+                .gather(Gatherers.windowFixed(layout.getIndex().isUnique() ? MAX_ROW_COUNT / 2 : MAX_ROW_COUNT))
                 .toList()) {
             progress = progress.thenCompose(_ -> {
                 CompletableFuture<ByteReader> result = new CompletableFuture<>();
                 Submission.submit(
-                        (declaration, callback) ->
-                                sink.submit(new RepairCommand(layout, batch, declaration, schemaVersion), callback),
+                        (declaration, callback) -> sink.submit(
+                                new RepairCommand(carriedLayout, batch, declaration, schemaVersion), callback),
                         new Declaration(List.of(), false),
                         StoredValue.createCallback(result, Failure.TIMEOUT));
                 return result.thenAccept(reader -> duplicates.addAll(reader.readList(Duplicate::read)));

@@ -1,5 +1,6 @@
 package io.rondo.cql.index;
 
+import io.rondo.cql.row.Limits;
 import io.rondo.protocol.api.Callback;
 import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.bytes.ByteReader;
@@ -17,6 +18,9 @@ final class Submission implements Callback<byte[]> {
 
     /** A query needs about five round trips from its {@link InsertHold} to the release, and each attempt takes one. */
     private static final int MAX_OBEYING_ATTEMPT_COUNT = 16;
+
+    /** The keys of the rows of a request and of their former owners. Only concurrent writes can add more. */
+    private static final long MAX_DECLARED_BYTES = 3L * Limits.MAX_REQUEST_BYTES;
 
     private final BiConsumer<Declaration, Callback<byte[]>> submitter;
     private final Declaration declaration;
@@ -61,7 +65,8 @@ final class Submission implements Callback<byte[]> {
         List<byte[]> neededKeys = readNeededKeys(reader);
         if (neededKeys.isEmpty()) {
             callback.onSuccess(reader);
-        } else if (++attemptCount > MAX_ATTEMPT_COUNT) {
+        } else if (++attemptCount > MAX_ATTEMPT_COUNT
+                || countBytes(declaration.keys()) + countBytes(neededKeys) > MAX_DECLARED_BYTES) {
             callback.onFailure(Failure.CONTENTION);
         } else {
             boolean obeysHolds = declaration.obeysHolds() && attemptCount <= MAX_OBEYING_ATTEMPT_COUNT;
@@ -72,5 +77,9 @@ final class Submission implements Callback<byte[]> {
     @Override
     public void onFailure(Failure failure) {
         callback.onFailure(failure);
+    }
+
+    private static long countBytes(List<byte[]> keys) {
+        return keys.stream().mapToLong(key -> key.length).sum();
     }
 }

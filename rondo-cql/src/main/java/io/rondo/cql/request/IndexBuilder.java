@@ -171,7 +171,11 @@ final class IndexBuilder {
                 return;
             }
             var repair = RepairCommand.repairEntries(
-                    environment.database()::submit, IndexLayout.of(table, index), conflicts, schema.version());
+                    environment.database()::submit,
+                    IndexLayout.of(table, index),
+                    conflicts,
+                    schema.version(),
+                    environment.getFeatureLevel());
             continueAfter(repair, found -> {
                 found.forEach(duplicate -> addDuplicate(table, duplicate));
                 finishPage(next);

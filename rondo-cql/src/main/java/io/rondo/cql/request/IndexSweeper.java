@@ -61,7 +61,8 @@ final class IndexSweeper {
         var _ = scans.scanPage(sweep::scanPage, PAGE_SIZE, pagingState)
                 .thenCompose(page -> {
                     pagingState = page.pagingState();
-                    return sweep.repairPage(environment.database(), environment.clock(), schemaVersion);
+                    return sweep.repairPage(
+                            environment.database(), environment.clock(), schemaVersion, environment.getFeatureLevel());
                 })
                 .whenComplete((_, error) -> {
                     if (error != null) {

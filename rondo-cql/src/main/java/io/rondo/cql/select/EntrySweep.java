@@ -13,6 +13,7 @@ import io.rondo.protocol.api.Database;
 import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.api.ReadResult;
 import io.rondo.protocol.host.Clock;
+import io.rondo.protocol.ring.FeatureLevel;
 import io.rondo.protocol.row.Row;
 import io.rondo.protocol.row.Span;
 import java.util.ArrayList;
@@ -51,7 +52,7 @@ public final class EntrySweep {
      *
      * @param schemaVersion the one from which the layout was derived
      */
-    public CompletableFuture<?> repairPage(Database database, Clock clock, long schemaVersion) {
+    public CompletableFuture<?> repairPage(Database database, Clock clock, long schemaVersion, FeatureLevel level) {
         List<EntryReference> staleEntries = new ArrayList<>();
         CompletableFuture<?> progress = CompletableFuture.completedFuture(true);
         for (EntryReference reference : references) {
@@ -70,6 +71,6 @@ public final class EntrySweep {
             });
         }
         return progress.thenCompose(
-                _ -> RepairCommand.repairEntries(database::submit, layout, staleEntries, schemaVersion));
+                _ -> RepairCommand.repairEntries(database::submit, layout, staleEntries, schemaVersion, level));
     }
 }

@@ -3,6 +3,7 @@ package io.rondo.cql.select;
 import io.rondo.cql.CqlException;
 import io.rondo.cql.command.BoundedDatabase;
 import io.rondo.cql.command.InputSizeCheck;
+import io.rondo.cql.command.ReclaimCommand;
 import io.rondo.cql.index.EntryReference;
 import io.rondo.cql.index.IndexLayout;
 import io.rondo.cql.index.InsertHold;
@@ -18,6 +19,7 @@ import io.rondo.cql.where.WhereClause;
 import io.rondo.protocol.api.Callback;
 import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.api.ReadResult;
+import io.rondo.protocol.ring.ClockGaps;
 import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Page;
 import io.rondo.protocol.row.Row;
@@ -25,18 +27,27 @@ import io.rondo.protocol.row.Span;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Computes a page of a query by index. It reads the entries of the value, and then takes one snapshot of those entries and their rows. If the
  * snapshot has no further entry, it has every row with the value. A value with many entries takes one snapshot for each chunk of them.
+ *
+ * <p>The first chunk ends only once a snapshot has shown that more rows have the value than one snapshot must hold. Until then, the query reads
+ * further entries, or deletes the stale ones: it cannot skip them, because their rows may regain the value.
  */
 final class IndexReader implements Callback<ReadResult> {
-    private static final int MAX_CHUNK_ENTRIES = 500;
-    private static final int MAX_CHUNK_ENTRY_BYTES = 256 << 10;
-    private static final int GROWTH_FACTOR = 4;
+    /** Rows with one value are read as one snapshot up to this stored size. An entry is about as long as the key of its row. */
+    private static final int MAX_SNAPSHOT_BYTES = Limits.MAX_REQUEST_BYTES / 2;
+
+    private static final int MAX_UNRESERVED_ENTRY_BYTES = 256 << 10;
+
+    /** The rows of these repairs have fitted one snapshot. */
+    private static final int CONCURRENT_REPAIR_COUNT = 8;
 
     /** After so many reads that have met new entries, the query places an {@link InsertHold}, which multiplies the work of writers. */
     private static final int MAX_UNHELD_CONFLICT_COUNT = 8;
@@ -54,17 +65,23 @@ final class IndexReader implements Callback<ReadResult> {
     private byte[] startRowKey;
 
     private final byte[] endRowKey;
-    private int maxEntryLimit = MAX_CHUNK_ENTRIES;
-    private int entryLimit;
+    private final EntryLimit entryLimit = new EntryLimit();
     private int attemptCount;
     private int conflictCount;
     private boolean hasLargeRows;
+    private boolean isFirstChunk;
+
+    /** Whether expired entries have used up the limits of an unlogged read. A command does not count them. */
+    private boolean hasExpiredEntries;
 
     /** The row that a unique entry has referred to, and that did not have the value when it was read alone. */
     private byte @Nullable [] mismatchedRowKey;
 
     /** The entries, and then the rows, of the current snapshot. */
     private List<Span> spans = List.of();
+
+    /** The rows of the entries that were known before that snapshot. It lacks the last ones if they are too large. */
+    private List<Span> knownRowSpans = List.of();
 
     IndexReader(Execution execution, BoundQuery bound, Index index) {
         this.execution = execution;
@@ -79,6 +96,7 @@ final class IndexReader implements Callback<ReadResult> {
         }
         startRowKey = state == null ? Keys.getTokenStart(tokens.first()) : Keys.getSuccessor(state.lastKey());
         endRowKey = Keys.getTokenEnd(tokens.last());
+        isFirstChunk = state == null;
         deadlineMicros = execution.getClock().getMonotonicMicros() + ScanReader.TIMEOUT_MICROS;
         builder = ResultBuilder.take(bound);
     }
@@ -95,26 +113,75 @@ final class IndexReader implements Callback<ReadResult> {
 
     private void startChunk() {
         attemptCount = 0;
-        entryLimit = Math.min(maxEntryLimit, builder.getRowDemand());
+        entryLimit.startChunk(getRowDemand() + (needsFurtherRow() ? 1L : 0L));
         readEntries();
     }
 
+    /** The number of rows with the value that fill the page. PER PARTITION LIMIT can discard any number. */
+    private int getRowDemand() {
+        return bound.perPartitionLimit() == Integer.MAX_VALUE ? builder.getRowDemand() : Span.UNLIMITED;
+    }
+
+    /** A second page is another snapshot, so it may follow a full first page only if a further row has the value. */
+    private boolean needsFurtherRow() {
+        return isFirstChunk && bound.limit() > bound.pageSize();
+    }
+
     private void readEntries() {
-        if (tryStartAttempt()) {
-            execution.getCostMeter().expectCost(Costs.estimateLookups(1));
-            execution
-                    .getDatabase()
-                    .read(
-                            List.of(getEntrySpan()),
-                            continueWith(result -> readRows(result.pages().getFirst())));
+        if (!tryStartAttempt()) {
+            return;
         }
+        if (hasLargeRows) {
+            execution.getMemoryMeter().reserveReadBytes(Limits.MAX_REQUEST_BYTES, this::fetchEntries);
+        } else {
+            fetchEntries();
+        }
+    }
+
+    private void fetchEntries() {
+        execution.getCostMeter().expectCost(Costs.estimateLookups(1));
+        List<Span> entrySpans = List.of(getEntrySpan());
+        if (hasExpiredEntries) {
+            ConsistentReads.readByCommand(
+                    execution.getDatabase(), execution.getClock(), entrySpans, continueWith(this::consumeEntries));
+        } else {
+            execution.getDatabase().read(entrySpans, continueWith(this::consumeEntries));
+        }
+    }
+
+    private void consumeEntries(ReadResult result) {
+        Page entries = result.pages().getFirst();
+        ClockGaps gaps = ConsistentReads.getGaps(result, execution.getClock());
+        if (!hasExpiredEntries
+                && entries.isTruncated()
+                && entries.rows().stream()
+                        .anyMatch(entry -> ReclaimCommand.isExpiredRow(entry.value(), result.observedMicros(), gaps))) {
+            hasExpiredEntries = true;
+            readEntries();
+        } else if (tryRaiseByteLimit(entries)) {
+            readEntries();
+        } else {
+            readRows(entries);
+        }
+    }
+
+    private boolean tryRaiseByteLimit(Page entries) {
+        boolean isRaised =
+                !hasLargeRows && entries.isTruncated() && entries.rows().size() < entryLimit.getCount();
+        hasLargeRows |= isRaised;
+        return isRaised;
     }
 
     private Span getEntrySpan() {
         byte[] start = layout.getEntryKey(partition, startRowKey);
         return layout.getIndex().isUnique()
                 ? Span.ofKey(start)
-                : new Span(start, layout.getEntryKey(partition, endRowKey), false, entryLimit, MAX_CHUNK_ENTRY_BYTES);
+                : new Span(
+                        start,
+                        layout.getEntryKey(partition, endRowKey),
+                        false,
+                        entryLimit.getCount(),
+                        hasLargeRows ? MAX_SNAPSHOT_BYTES : MAX_UNRESERVED_ENTRY_BYTES);
     }
 
     /** An entry that has expired counts too, so only the expiry of rows must be settled. */
@@ -145,6 +212,7 @@ final class IndexReader implements Callback<ReadResult> {
                     continueWith(result -> consumeUniqueRow(references, rowSpans, result)));
             return;
         }
+        knownRowSpans = rowSpans;
         spans = Stream.concat(Stream.of(getEntrySpan()), addFormerRows(rowSpans).stream())
                 .toList();
         if (isSmallSnapshot()) {
@@ -153,7 +221,7 @@ final class IndexReader implements Callback<ReadResult> {
             long byteCount = hasLargeRows
                     ? Limits.MAX_REQUEST_BYTES
                     : (long) spans.size() * SnapshotReader.RESERVED_BYTES_PER_TOKEN;
-            execution.getMemoryMeter().reserveReadBytes(byteCount, this::checkSizeAndTakeSnapshot);
+            execution.getMemoryMeter().reserveReadBytes(byteCount, () -> checkSizeAndTakeSnapshot(entries.byteCount()));
         }
     }
 
@@ -184,7 +252,7 @@ final class IndexReader implements Callback<ReadResult> {
         return !hasLargeRows && spans.size() <= SnapshotReader.MAX_SMALL_FETCH_SPANS;
     }
 
-    private void checkSizeAndTakeSnapshot() {
+    private void checkSizeAndTakeSnapshot(long entryBytes) {
         if (!InputSizeCheck.isNeeded(spans)) {
             takeSnapshot();
             return;
@@ -197,7 +265,7 @@ final class IndexReader implements Callback<ReadResult> {
                             .getMemoryMeter()
                             .reserveReadBytes(
                                     Math.max(
-                                            prefix.getByteCount(),
+                                            prefix.getByteCount() + entryBytes,
                                             (long) spans.size() * SnapshotReader.RESERVED_BYTES_PER_TOKEN),
                                     this::takeSnapshot);
                 }))
@@ -220,10 +288,9 @@ final class IndexReader implements Callback<ReadResult> {
 
     @Override
     public void onFailure(Failure failure) {
-        if (failure == Failure.RESULT_MEMORY && (!hasLargeRows || entryLimit > 1)) {
+        if (failure == Failure.RESULT_MEMORY && (!hasLargeRows || entryLimit.getCount() > 1)) {
             if (hasLargeRows) {
-                entryLimit = Math.max(1, Math.min(entryLimit, spans.size()) / GROWTH_FACTOR);
-                maxEntryLimit = entryLimit;
+                entryLimit.lowerBelow(spans.size());
             }
             hasLargeRows = true;
             readEntries();
@@ -238,16 +305,51 @@ final class IndexReader implements Callback<ReadResult> {
         IndexedRows rows = matchRows(references, spans, snapshot);
         if (rows.getCoveredCount() == references.size() && !entries.isTruncated()) {
             consumeChunk(rows, null);
-        } else if (entries.isTruncated()
-                && entryLimit < maxEntryLimit
-                && rows.getMatchCount() < builder.getRowDemand()) {
-            entryLimit = Math.min(maxEntryLimit, GROWTH_FACTOR * entryLimit);
-            readEntries();
         } else if (rows.getCoveredCount() > 0 && canEndChunk(entries, rows)) {
             consumeChunk(rows, references.get(rows.getCoveredCount() - 1).rowKey());
-        } else if (tryStartAttempt()) {
-            resolveConflict(() -> readRows(entries));
+        } else if (tryRaiseByteLimit(entries)
+                || (entries.rows().size() >= entryLimit.getCount() && entries.isTruncated() && entryLimit.tryRaise())) {
+            readEntries();
+        } else if (rows.getCoveredCount() < references.size() && isNewEntry(references.get(rows.getCoveredCount()))) {
+            if (tryStartAttempt()) {
+                resolveConflict(() -> readRows(entries));
+            }
+        } else if (!rows.getStaleEntries().isEmpty()) {
+            deleteStaleEntriesAndRestart(rows.getStaleEntries());
+        } else if (rows.getCoveredCount() > 0) {
+            // The rows with the value and their entries fill the result of a command.
+            consumeChunk(rows, references.get(rows.getCoveredCount() - 1).rowKey());
+        } else {
+            onFailure(Failure.RESULT_MEMORY);
         }
+    }
+
+    private boolean isNewEntry(EntryReference reference) {
+        return knownRowSpans.stream().noneMatch(span -> Arrays.equals(span.start(), reference.rowKey()));
+    }
+
+    /** After a failed repair, the next attempt reports its cause or repeats it. */
+    private void deleteStaleEntriesAndRestart(List<EntryReference> staleEntries) {
+        CompletableFuture<?>[] repairs = staleEntries.stream()
+                .gather(Gatherers.windowFixed(Math.ceilDiv(staleEntries.size(), CONCURRENT_REPAIR_COUNT)))
+                .map(this::repairEntries)
+                .toArray(CompletableFuture<?>[]::new);
+        var _ = CompletableFuture.allOf(repairs).whenComplete((_, error) -> {
+            if (error == null) {
+                attemptCount = 0;
+                entryLimit.recordDeletion();
+            }
+            execution.getCostMeter().runAtLowPriority(this::readEntries);
+        });
+    }
+
+    private CompletableFuture<?> repairEntries(List<EntryReference> staleEntries) {
+        return RepairCommand.repairEntries(
+                execution.getDatabase()::submit,
+                layout,
+                staleEntries,
+                execution.getSchemaVersion(),
+                execution.getCluster().getFeatureLevel());
     }
 
     /** Runs {@code retry}, or starts again under a hold if that has often been in vain. */
@@ -278,21 +380,23 @@ final class IndexReader implements Callback<ReadResult> {
 
     /** Whether the rows before the first that the snapshot lacks may be used. Otherwise a small result would not be of one instant. */
     private boolean canEndChunk(Page entries, IndexedRows rows) {
-        return entries.isTruncated()
-                || rows.getByteCount() >= Limits.MAX_REQUEST_BYTES / 2
-                || rows.getMatchCount() >= builder.getRowDemand();
+        int rowDemand = getRowDemand();
+        return rows.getTotalMatchCount() > EntryLimit.MAX_SNAPSHOT_ROWS
+                || rows.getMatchBytes() > MAX_SNAPSHOT_BYTES
+                || (rows.getMatchCount() >= rowDemand && (!needsFurtherRow() || rows.getTotalMatchCount() > rowDemand))
+                || (!isFirstChunk && entries.isTruncated() && entryLimit.isFullChunk());
     }
 
     /** @param lastRowKey null if no entry follows the chunk */
     private void consumeChunk(IndexedRows rows, byte @Nullable [] lastRowKey) {
-        var _ = RepairCommand.repairEntries(
-                execution.getDatabase()::submit, layout, rows.getStaleEntries(), execution.getSchemaVersion());
+        var _ = repairEntries(rows.getStaleEntries());
         boolean isAdded = rows.addTo(builder);
         if (!isAdded || lastRowKey == null || builder.isFull() || (bound.isPaged() && builder.hasRows())) {
             completePage(isAdded && lastRowKey == null);
         } else {
             releaseHold();
             startRowKey = Keys.getSuccessor(lastRowKey);
+            isFirstChunk = false;
             startChunk();
         }
     }

@@ -20,13 +20,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** The table rows that one read has for some entries of an index, up to the first entry whose row it has not read. */
+/** The table rows that one read has for some entries of an index. Those before the first entry whose row it has not read can be returned. */
 final class IndexedRows {
     private final ReadResult result;
     private final List<Row> matchingRows = new ArrayList<>();
     private final List<EntryReference> staleEntries = new ArrayList<>(0);
     private int coveredCount;
     private int matchCount;
+    private int totalMatchCount;
+    private long matchBytes;
 
     /** @param spans those of {@code result}, which may lack the pages of the last ones */
     IndexedRows(
@@ -42,12 +44,14 @@ final class IndexedRows {
             pagesByKey.put(spans.get(index).start(), result.pages().get(index));
         }
         byte[] lastStaticKey = null;
+        boolean isCovered = true;
         for (EntryReference reference : references) {
             Page page = pagesByKey.get(reference.rowKey());
             if (page == null) {
-                break;
+                isCovered = false;
+                continue;
             }
-            coveredCount++;
+            coveredCount += isCovered ? 1 : 0;
             Row row = page.rows().isEmpty() ? null : page.rows().getFirst();
             Entry entry =
                     row == null ? null : layout.createEntry(row.key(), row.value(), result.committedMicros(), gaps);
@@ -55,10 +59,16 @@ final class IndexedRows {
                 staleEntries.add(reference);
                 continue;
             }
+            totalMatchCount++;
+            matchBytes += page.byteCount();
+            if (!isCovered) {
+                continue;
+            }
             if (readsStaticRows && !Arrays.equals(lastStaticKey, getStaticKey(row.key()))) {
                 lastStaticKey = getStaticKey(row.key());
                 List<Row> staticRows =
                         requireNonNull(pagesByKey.get(lastStaticKey)).rows();
+                matchBytes += staticRows.isEmpty() ? 0 : staticRows.getFirst().value().length;
                 // An empty row replaces the static cells of the previous chunk.
                 matchingRows.add(
                         staticRows.isEmpty()
@@ -94,8 +104,14 @@ final class IndexedRows {
         return matchCount;
     }
 
-    long getByteCount() {
-        return ParallelReads.countBytes(result);
+    /** The number of all rows that have been read and have the value. */
+    int getTotalMatchCount() {
+        return totalMatchCount;
+    }
+
+    /** The stored size of those. */
+    long getMatchBytes() {
+        return matchBytes;
     }
 
     List<EntryReference> getStaleEntries() {

@@ -11,8 +11,8 @@ import io.rondo.cql.testing.TestSession;
 import io.rondo.cql.type.Values;
 import io.rondo.protocol.ring.ClockGaps;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
-import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -46,7 +46,7 @@ public class IndexPropertyTest {
             }
             session.getDatabase().advanceSeconds(random.nextInt(3));
 
-            long entryCount = countLiveEntries(session);
+            long entryCount = countEntries(session, true);
             int rowCount = compareLookups(session, "c", clusteringKind) + compareLookups(session, "v", regularKind);
             assertThat(entryCount).as(request).isEqualTo(rowCount);
         }
@@ -54,16 +54,25 @@ public class IndexPropertyTest {
     }
 
     public static long countLiveEntries(TestSession session) {
-        Set<Integer> indexIds = session.getSchema()
+        return countEntries(session, false);
+    }
+
+    private static long countEntries(TestSession session, boolean omitsRetainedEntries) {
+        Map<Integer, Index> indexesById = session.getSchema()
                 .getTables()
                 .flatMap(table -> table.indexes().stream())
-                .map(Index::id)
-                .collect(Collectors.toSet());
+                .collect(Collectors.toMap(Index::id, index -> index));
         long nowMicros = session.getDatabase().getClusterMicros();
         return session.getDatabase().getRows().stream()
-                .filter(row -> indexIds.contains(Partition.getTableId(row.key()))
-                        && StoredRow.decode(row.value(), nowMicros, ClockGaps.NONE)
-                                .isLive())
+                .filter(row -> {
+                    Index index = indexesById.get(Partition.getTableId(row.key()));
+                    long leadSeconds = index != null && index.isUnique() && omitsRetainedEntries
+                            ? IndexLayout.UNIQUE_RETENTION_SECONDS
+                            : 0;
+                    return index != null
+                            && StoredRow.decode(row.value(), nowMicros + leadSeconds * 1_000_000, ClockGaps.NONE)
+                                    .isLive();
+                })
                 .count();
     }
 

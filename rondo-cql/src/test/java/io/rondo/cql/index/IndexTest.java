@@ -191,8 +191,9 @@ class IndexTest {
 
         database.advanceSeconds(51);
 
-        assertThat(countEntries()).isZero();
+        assertThat(countEntries()).as("only the unique entry is retained").isOne();
         assertThat(session.run(OWNERS + 7)).isEmpty();
+        assertThat(countEntries()).isZero();
         assertThat(session.run("SELECT player FROM inventory WHERE kind = 'sword'"))
                 .isEmpty();
         session.run("INSERT INTO inventory (player, item) VALUES (2, 7)");
@@ -236,7 +237,8 @@ class IndexTest {
             EntrySweep sweep = new EntrySweep(layout, TokenRange.ALL);
             sweep.scanPage(new MemoryExecution(
                     database, CheckedDatabase.RANGES, database, new byte[0][], null, _ -> {}, _ -> {}));
-            sweep.repairPage(database, database, Command.ANY_SCHEMA_VERSION).join();
+            sweep.repairPage(database, database, Command.ANY_SCHEMA_VERSION, FeatureLevel.LATEST)
+                    .join();
         }
 
         database.advanceSeconds(3);
