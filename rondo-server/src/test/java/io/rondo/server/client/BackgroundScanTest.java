@@ -15,10 +15,10 @@ class BackgroundScanTest {
         try (TestCluster cluster = new TestCluster(1, TestCluster.DEFAULT_LIMITS);
                 RawClient client = RawClient.start(cluster.nodes.getFirst().address)) {
             client.createTestTable();
-            runStatement(client, "INSERT INTO ks.t (k, v) VALUES (1, -1)");
+            runStatement(client, "INSERT INTO ks.t (k, v) VALUES (1, 'a')");
             cluster.nodes.getFirst().scheduler.createExecutor().execute(release::join);
 
-            assertError(client.query("ALTER TABLE ks.t ALTER v CHECK v >= 0"), ErrorCode.INVALID, "k = 1 violates");
+            assertError(client.query("ALTER TABLE ks.t ALTER v CHECK v != 'a'"), ErrorCode.INVALID, "k = 1 violates");
         } finally {
             release.complete(true);
         }
