@@ -8,4 +8,4 @@
   Until then the query raises its limits, to 1,024 entries and 8 MiB, and then deletes the stale entries and starts again. It cannot skip them, because a row can regain the value without changing its entry.
   A page of an index query can have 16 MiB.
 - **Cost.** Long keys take one more read, a memory reservation, and a command of up to 8 MiB. More than 500 stale entries delay the first query until they are deleted, with 8 commands in flight.
-- **Test.** `IndexSnapshotTest`, which moves a row after each snapshot.
+- **Test.** `IndexSnapshotTest`, which moves a row between snapshots.

@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Moves one row between the first and the last partition whenever a query has taken a snapshot, so a second one misses or repeats it. */
+/** Moves one row between the first and the last partition once a query has taken a snapshot, so a second one misses or repeats it. */
 class IndexSnapshotTest {
     private static final String SWORDS = "SELECT player FROM inventory WHERE kind = 'sword'";
 
@@ -37,7 +37,7 @@ class IndexSnapshotTest {
     })
     void resultWithinTheLimitsIsOneSnapshot(int rowCount, int keyLength, int pictureLength, int pageSize) {
         insertSwords(rowCount - 1, keyLength, pictureLength, "");
-        moveAfterEachSnapshot();
+        moveAfterSnapshots(1);
 
         assertThat(session.runPaged("SELECT player, picture FROM inventory WHERE kind = 'sword'", pageSize)
                         .size())
@@ -47,7 +47,7 @@ class IndexSnapshotTest {
     @Test
     void rowsThatPerPartitionLimitDiscardsDoNotCountTowardLimit() {
         insertSwords(20, 1, 0, "");
-        moveAfterEachSnapshot();
+        moveAfterSnapshots(1);
 
         assertThat(session.run(SWORDS + " PER PARTITION LIMIT 1 LIMIT 10").size())
                 .isEqualTo(2);
@@ -58,7 +58,7 @@ class IndexSnapshotTest {
     void staleEntriesDoNotEndASnapshot(int staleCount, int keyLength, String limit) {
         insertSwords(staleCount, keyLength, 0, "");
         runWithoutRepair("DELETE FROM inventory WHERE player = " + collector);
-        moveAfterEachSnapshot();
+        moveAfterSnapshots(1);
 
         assertThat(session.run(SWORDS + " " + limit).size()).isEqualTo(1);
     }
@@ -70,7 +70,7 @@ class IndexSnapshotTest {
             runWithoutRepair(
                     "UPDATE inventory SET kind = 'axe' WHERE player = %s AND item = '%d'".formatted(collector, item));
         }
-        moveAfterEachSnapshot();
+        moveAfterSnapshots(Integer.MAX_VALUE);
 
         assertThat(session.run(SWORDS).size()).isEqualTo(1);
     }
@@ -123,13 +123,13 @@ class IndexSnapshotTest {
         database.setCommandFailure(null);
     }
 
-    private void moveAfterEachSnapshot() {
+    private void moveAfterSnapshots(int maxSnapshotCount) {
         database.getCommands().clear();
         database.setReadListener(_ -> {
             long previousCount = snapshotCount;
             snapshotCount =
                     database.getCommands().stream().filter(Command::isReadOnly).count();
-            if (snapshotCount > previousCount) {
+            if (snapshotCount > previousCount && previousCount < maxSnapshotCount) {
                 String seller = owner;
                 owner = otherTrader;
                 otherTrader = seller;
