@@ -67,7 +67,7 @@ At 6 million rows, the row store's reads were 9% of a profile, `BackfillCommand.
 
 ## Not done
 
-- `recover-range` can lose entries whose rows survive. Rebuilding automatically would stop every query by index for hours, so the operator decides.
+- Nothing rebuilds an index after `recover-range`; it [refuses queries and claims](bugs/W342-index-lacks-entries-after-recover-range.md) until the operator does.
 - A value with more than 63 rows is measured before its snapshot, as `IN` is, because each row can have 16 MiB.
 
 

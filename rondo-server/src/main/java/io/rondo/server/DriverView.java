@@ -231,6 +231,11 @@ final class DriverView implements ClusterView {
     }
 
     @Override
+    public long getLatestLossMicros() {
+        return snapshot.state().topology().getLatestLossMicros();
+    }
+
+    @Override
     public int countMetadataLosses() {
         return snapshot.state().topology().countMetadataLosses();
     }

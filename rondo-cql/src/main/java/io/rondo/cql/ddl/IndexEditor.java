@@ -2,11 +2,13 @@ package io.rondo.cql.ddl;
 
 import static io.rondo.cql.CqlException.invalid;
 import static io.rondo.cql.CqlException.unsupported;
+import static java.util.Objects.requireNonNull;
 
 import io.rondo.cql.row.Limits;
 import io.rondo.cql.schema.Column;
 import io.rondo.cql.schema.Index;
 import io.rondo.cql.schema.Keyspace;
+import io.rondo.cql.schema.Schema;
 import io.rondo.cql.schema.Table;
 import io.rondo.cql.schema.TypeResolver;
 import io.rondo.cql.syntax.SchemaStatement.CreateIndex;
@@ -14,6 +16,7 @@ import io.rondo.cql.type.CollectionType;
 import io.rondo.cql.type.DataType;
 import io.rondo.cql.type.NativeType;
 import java.util.Collection;
+import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.UUID;
@@ -86,11 +89,35 @@ public final class IndexEditor {
                 .toList());
     }
 
+    /** Records that the indexes of the empty {@code table} lack no entry after the loss at {@code lossMicros}. */
+    static Table coverLoss(Table table, long lossMicros) {
+        return table.withIndexes(table.indexes().stream()
+                .map(index -> index.withCoveredLoss(lossMicros))
+                .toList());
+    }
+
+    /** Records in {@code schema} which indexes precede the loss at {@code lossMicros}. Returns it if that changes nothing. */
+    public static Schema markIncompleteIndexes(Schema schema, long lossMicros) {
+        Schema marked = schema;
+        for (Table table : schema.getTables().toList()) {
+            List<Index> indexes = table.indexes().stream()
+                    .map(index -> index.isIncomplete(lossMicros) ? index.withCoveredLoss(Index.INCOMPLETE) : index)
+                    .toList();
+            if (!indexes.equals(table.indexes())) {
+                marked = marked.withKeyspace(
+                        requireNonNull(marked.keyspaces().get(table.keyspace())).withTable(table.withIndexes(indexes)));
+            }
+        }
+        return marked;
+    }
+
     /** Makes {@code index} ready if {@code isValid}, and otherwise removes it. */
-    public static Table finishBuild(Table table, Index index, boolean isValid) {
+    public static Table finishBuild(Table table, Index index, boolean isValid, long coveredLossMicros) {
         return isValid
                 ? table.withIndexes(table.indexes().stream()
-                        .map(other -> other.equals(index) ? other.withState(Index.State.READY) : other)
+                        .map(other -> other.equals(index)
+                                ? other.withState(Index.State.READY).withCoveredLoss(coveredLossMicros)
+                                : other)
                         .toList())
                 : dropIndex(table, index.name());
     }

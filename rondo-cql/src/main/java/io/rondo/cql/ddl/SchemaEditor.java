@@ -39,6 +39,7 @@ public final class SchemaEditor {
     private final List<String> warnings = new ArrayList<>();
     private FeatureLevel featureLevel = FeatureLevel.LATEST;
     private int metadataLossCount;
+    private long latestLossMicros;
     private Ranges ranges = new Ranges(2);
     private boolean hasArchive;
     private Constraint.Validation validation = new Constraint.Validation(0, new UUID(0, 0));
@@ -55,6 +56,10 @@ public final class SchemaEditor {
 
     public FeatureLevel getFeatureLevel() {
         return featureLevel;
+    }
+
+    public void setLatestLossMicros(long lossMicros) {
+        latestLossMicros = lossMicros;
     }
 
     public void setHasArchive(boolean isArchiving) {
@@ -144,8 +149,11 @@ public final class SchemaEditor {
 
     /** Returns a schema in which the table has a new ID, and therefore no rows. */
     public Schema truncateTable(QualifiedName name) {
-        return checkRestoringTables(
-                editTable(name, false, (keyspace, table) -> keyspace.withTable(table.withIdsFrom(selectTableId()))));
+        return checkRestoringTables(editTable(
+                name,
+                false,
+                (keyspace, table) -> keyspace.withTable(
+                        IndexEditor.coverLoss(table.withIdsFrom(selectTableId()), latestLossMicros))));
     }
 
     /** What the client should know about the statements applied so far. */

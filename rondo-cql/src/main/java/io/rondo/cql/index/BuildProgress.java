@@ -19,9 +19,10 @@ import org.jspecify.annotations.Nullable;
  * How far the build of an index has come. It is stored among the entries, so that any node can continue or report it.
  *
  * @param pagingState that of the scan of the table, or null before its first page
+ * @param lossMicros the time of the latest recovery with data loss before that scan, or 0
  */
-public record BuildProgress(byte @Nullable [] pagingState, long rowCount) {
-    public static final BuildProgress START = new BuildProgress(null, 0);
+public record BuildProgress(byte @Nullable [] pagingState, long rowCount, long lossMicros) {
+    public static final BuildProgress START = new BuildProgress(null, 0, 0);
 
     /** The partition of a value starts with the ID of its index, which is positive. */
     private static final byte[] PARTITION_KEY = {0};
@@ -37,10 +38,16 @@ public record BuildProgress(byte @Nullable [] pagingState, long rowCount) {
                 .orElse(START));
     }
 
+    /** A later loss may have taken any of the entries so far. */
+    public BuildProgress restartIfBefore(long latestLossMicros) {
+        return lossMicros < latestLossMicros ? new BuildProgress(null, 0, latestLossMicros) : this;
+    }
+
     public CompletableFuture<?> store(Database database, Index index) {
         byte[] value = new ByteWriter()
                 .writeNullableBytes(pagingState)
                 .writeVarint(rowCount)
+                .writeLong(lossMicros)
                 .toArray();
         CompletableFuture<byte[]> write = new CompletableFuture<>();
         database.submit(
@@ -56,6 +63,7 @@ public record BuildProgress(byte @Nullable [] pagingState, long rowCount) {
     private static BuildProgress decode(Row row) {
         ByteReader reader = new ByteReader(
                 StoredRow.decodeAll(row.value()).getCell(0).getValue().toArray());
-        return new BuildProgress(reader.readNullableBytes(), reader.readVarlong());
+        return new BuildProgress(
+                reader.readNullableBytes(), reader.readVarlong(), reader.isReadable() ? reader.readLong() : 0);
     }
 }

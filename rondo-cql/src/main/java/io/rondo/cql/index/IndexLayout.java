@@ -113,6 +113,15 @@ public final class IndexLayout {
         return level.supportsRelease08() ? this : new IndexLayout(excerpt, encodedExcerpt, droppedColumnIds, false);
     }
 
+    /** This layout, or one that tells a command that its unique index may lack entries. */
+    IndexLayout markIfIncomplete(long latestLossMicros) {
+        if (!index.isUnique() || !index.isIncomplete(latestLossMicros)) {
+            return this;
+        }
+        Table marked = excerpt.withIndexes(List.of(index.withCoveredLoss(Index.INCOMPLETE)));
+        return new IndexLayout(marked, SchemaCodec.encodeTable(marked), droppedColumnIds, isRelease08);
+    }
+
     /** An empty array, which is no excerpt, marks the form of release 0.8.0. */
     static void write(ByteWriter writer, IndexLayout layout) {
         if (layout.isRelease08) {

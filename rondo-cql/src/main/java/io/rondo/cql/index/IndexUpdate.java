@@ -69,6 +69,12 @@ final class IndexUpdate {
             staleBytes += before.key().length + rowKey.length;
         }
         if (after != null
+                && !hasSameKey
+                && layout.getIndex().isUnique()
+                && layout.getIndex().isIncomplete(0)) {
+            throw layout.getIndex().createIncompleteError();
+        }
+        if (after != null
                 && !(hasSameKey && Arrays.equals(requireNonNull(before).value(), after.value()))) {
             entryBytes += after.key().length + after.value().length;
             Limits.check("size in bytes of the written index entries", entryBytes, Limits.MAX_REQUEST_BYTES);

@@ -68,8 +68,10 @@ public final class IndexedWrite implements WriteInterceptor {
     @Override
     public void submitWrite(CommandSink sink, Command write, Callback<byte[]> callback) {
         FeatureLevel level = execution.getCluster().getFeatureLevel();
-        List<IndexLayout> layoutList =
-                layouts.stream().map(layout -> layout.adaptTo(level)).toList();
+        List<IndexLayout> layoutList = layouts.stream()
+                .map(layout -> layout.adaptTo(level)
+                        .markIfIncomplete(execution.getCluster().getLatestLossMicros()))
+                .toList();
         int byteLimit = Math.ceilDiv(DELETED_SLICE_BYTES, Math.max(1, deletedSlices.size()));
         List<Span> limitedSlices = deletedSlices.stream()
                 .map(slice -> new Span(slice.start(), slice.end(), false, Span.UNLIMITED, byteLimit))

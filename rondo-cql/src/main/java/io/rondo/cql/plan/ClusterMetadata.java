@@ -14,6 +14,11 @@ public interface ClusterMetadata {
         return -1;
     }
 
+    /** See {@link io.rondo.protocol.ring.Topology#getLatestLossMicros}. */
+    default long getLatestLossMicros() {
+        return 0;
+    }
+
     /** The schema from which the plan was made, or a later one. */
     Schema getSchema();
 

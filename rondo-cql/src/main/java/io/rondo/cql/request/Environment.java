@@ -77,6 +77,11 @@ record Environment(
     }
 
     @Override
+    public long getLatestLossMicros() {
+        return cluster.getLatestLossMicros();
+    }
+
+    @Override
     public Schema getSchema() {
         return schema.getSnapshot().value();
     }

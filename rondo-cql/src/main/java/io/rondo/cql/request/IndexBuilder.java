@@ -84,6 +84,21 @@ final class IndexBuilder {
         if (environment.schema().getVersion() != builtVersion) {
             environment.executor().execute(this::adoptBuilds);
         }
+        if (environment.getLatestLossMicros() != 0) {
+            environment.executor().execute(this::markIncompleteIndexes);
+        }
+    }
+
+    /** Coordinators refuse such indexes from the loss on. The mark is for backups and the archive, and the next call repeats a failed update. */
+    private void markIncompleteIndexes() {
+        long lossMicros = environment.getLatestLossMicros();
+        Schema known = environment.getSchema();
+        if (!known.isRestoring()
+                && known.getTables()
+                        .flatMap(table -> table.indexes().stream())
+                        .anyMatch(index -> index.isIncomplete(lossMicros) && !index.isIncomplete(0))) {
+            var _ = environment.schema().update(schema -> IndexEditor.markIncompleteIndexes(schema, lossMicros));
+        }
     }
 
     private void adoptBuilds() {
@@ -135,7 +150,8 @@ final class IndexBuilder {
             }
         }
 
-        private void scanPage(BuildProgress start) {
+        private void scanPage(BuildProgress previous) {
+            BuildProgress start = previous.restartIfBefore(environment.getLatestLossMicros());
             progress = start;
             Table table = findPendingTable(environment.getSchema());
             if (table == null) {
@@ -159,7 +175,10 @@ final class IndexBuilder {
                             Backfill.storeEntries(environment.database(), entries),
                             conflicts -> repairEntries(
                                     conflicts,
-                                    new BuildProgress(page.pagingState(), start.rowCount() + entries.size()))));
+                                    new BuildProgress(
+                                            page.pagingState(),
+                                            start.rowCount() + entries.size(),
+                                            start.lossMicros()))));
         }
 
         /** Its commands read rows, and so need the current definition of the table. */
@@ -183,7 +202,9 @@ final class IndexBuilder {
         }
 
         private void finishPage(BuildProgress next) {
-            if (next.pagingState() == null || duplicates.size() >= MAX_DUPLICATE_COUNT) {
+            if (next.lossMicros() < environment.getLatestLossMicros()) {
+                scanPage(next);
+            } else if (next.pagingState() == null || duplicates.size() >= MAX_DUPLICATE_COUNT) {
                 recordResult();
             } else if (duplicates.isEmpty()) {
                 continueAfter(next.store(environment.database(), index), _ -> scanPage(next));
@@ -212,9 +233,9 @@ final class IndexBuilder {
                 if (table == null) {
                     return schema;
                 }
-                Schema edited =
-                        schema.withKeyspace(requireNonNull(schema.keyspaces().get(table.keyspace()))
-                                .withTable(IndexEditor.finishBuild(table, index, duplicates.isEmpty())));
+                Schema edited = schema.withKeyspace(requireNonNull(
+                                schema.keyspaces().get(table.keyspace()))
+                        .withTable(IndexEditor.finishBuild(table, index, duplicates.isEmpty(), progress.lossMicros())));
                 return duplicates.isEmpty() ? edited : edited.withFence(current.version() + 1);
             });
             continueAfter(update, _ -> finishJob());

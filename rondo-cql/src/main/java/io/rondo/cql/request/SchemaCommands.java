@@ -342,6 +342,7 @@ final class SchemaCommands {
         editor.setValidation(new Constraint.Validation(
                 environment.schema().getVersion() + 1,
                 environment.cluster().getLocalNode().hostId()));
+        editor.setLatestLossMicros(environment.getLatestLossMicros());
         editor.setHasArchive(environment.cluster().hasArchive());
         editor.setRanges(environment.cluster().getRanges());
         editor.setMetadataLossCount(environment.cluster().countMetadataLosses());

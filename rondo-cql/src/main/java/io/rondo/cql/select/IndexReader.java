@@ -102,6 +102,7 @@ final class IndexReader implements Callback<ReadResult> {
     }
 
     void start() {
+        checkNoLoss();
         if (Keys.ORDER.compare(startRowKey, endRowKey) >= 0) {
             completePage(true);
         } else if (execution.getCostMeter().predictExpensive(partition.token(), 0)) {
@@ -413,8 +414,15 @@ final class IndexReader implements Callback<ReadResult> {
 
     private void completePage(boolean isExhausted) {
         releaseHold();
+        checkNoLoss();
         execution.complete(builder.build(isExhausted));
         builder.release();
+    }
+
+    private void checkNoLoss() {
+        if (layout.getIndex().isIncomplete(execution.getCluster().getLatestLossMicros())) {
+            throw layout.getIndex().createIncompleteError();
+        }
     }
 
     private boolean tryStartAttempt() {

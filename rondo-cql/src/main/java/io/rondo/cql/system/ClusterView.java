@@ -64,6 +64,9 @@ public interface ClusterView {
     /** How often {@code recover-range} has forced the metadata range. */
     int countMetadataLosses();
 
+    /** See {@link io.rondo.protocol.ring.Topology#getLatestLossMicros}. */
+    long getLatestLossMicros();
+
     /** Whether the nodes write an archive, which a change feed needs. */
     default boolean hasArchive() {
         return false;

@@ -87,7 +87,7 @@ public final class TestSession {
             Table table = schema.findTable("ks", create.table().name());
             Index index = table.findIndex(table.getColumn(create.column()));
             schema = schema.withKeyspace(
-                    schema.keyspaces().get("ks").withTable(IndexEditor.finishBuild(table, index, true)));
+                    schema.keyspaces().get("ks").withTable(IndexEditor.finishBuild(table, index, true, 0)));
         }
     }
 

@@ -64,6 +64,15 @@ public record Topology(
                 .count();
     }
 
+    /** The time of the latest loss at feature level 0.8.0, or 0. Nothing records which indexes were built after an earlier one. */
+    public long getLatestLossMicros() {
+        long latestMicros = 0;
+        for (int index = 0; index < losses.size(); index++) {
+            latestMicros = Math.max(latestMicros, losses.get(index).micros());
+        }
+        return featureLevel.supportsRelease08() && latestMicros > featureLevel.release08Micros() ? latestMicros : 0;
+    }
+
     public boolean isLost(int nodeId) {
         return losses.stream().anyMatch(loss -> loss.nodeIds().contains(nodeId));
     }

@@ -101,6 +101,7 @@ final class TestCluster implements AutoCloseable {
 
     volatile double joinProgress = 1;
     volatile long idCutoffMillis;
+    volatile long latestLossMicros;
     volatile FeatureLevel featureLevel = FeatureLevel.LATEST;
 
     /** Whether a schema change reaches the other nodes without their asking. */
@@ -258,6 +259,11 @@ final class TestCluster implements AutoCloseable {
         @Override
         public void read(List<Span> spans, long deadlineMicros, Callback<ReadResult> callback) {
             read(spans, callback);
+        }
+
+        @Override
+        public long getLatestLossMicros() {
+            return latestLossMicros;
         }
 
         @Override

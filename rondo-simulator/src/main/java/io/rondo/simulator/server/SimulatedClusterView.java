@@ -79,6 +79,11 @@ record SimulatedClusterView(MembershipNode node) implements ClusterView {
     }
 
     @Override
+    public long getLatestLossMicros() {
+        return getState().topology().getLatestLossMicros();
+    }
+
+    @Override
     public int countMetadataLosses() {
         return getState().topology().countMetadataLosses();
     }
