@@ -46,14 +46,19 @@ public class IndexPropertyTest {
             }
             session.getDatabase().advanceSeconds(random.nextInt(3));
 
-            long entryCount = countEntries(session, true);
+            long entryCount = countEntriesOfLiveValues(session);
             int rowCount = compareLookups(session, "c", clusteringKind) + compareLookups(session, "v", regularKind);
             assertThat(entryCount).as(request).isEqualTo(rowCount);
         }
         assertThat(violationCount > 0).isEqualTo(seed > 1);
     }
 
-    public static long countLiveEntries(TestSession session) {
+    /** Omits the unique entries that are retained after their values have expired. */
+    public static long countEntriesOfLiveValues(TestSession session) {
+        return countEntries(session, true);
+    }
+
+    static long countLiveEntries(TestSession session) {
         return countEntries(session, false);
     }
 

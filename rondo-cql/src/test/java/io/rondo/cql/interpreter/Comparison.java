@@ -172,7 +172,7 @@ final class Comparison {
         // A query deletes stale entries, so they are counted first. Release 0.7.0 leaves them after a deletion by a
         // computed key.
         if (isUpgradeComplete) {
-            assertThat(IndexPropertyTest.countLiveEntries(session))
+            assertThat(IndexPropertyTest.countEntriesOfLiveValues(session))
                     .as("the index entries")
                     .isEqualTo(entryCount);
         }
