@@ -18,6 +18,16 @@ Half of the seeds run at the feature level of 0.7.0, where a statement must be r
 
 A model wrote both the fixes and the interpreter, in that order, so the rules for types are the same model's reading of the documentation twice.
 
+## Results
+
+On 0.7.0, all 40 seeds of CI fail, most of them first at a valid statement that it refuses. With the fixes, the first 600 seeds found [W282](bugs/W282-key-of-an-absent-let-row.md), and a statement that the fix of W241 had made invalid.
+Seeds 601 to 5,000, with 660,000 requests, then passed.
+
+The generator also served two checks of the upgrade, with both releases' classes:
+
+- Commands that one release had compiled for the feature level of 0.7.0 were replayed by the other. All 88,000 gave equal results and rows.
+- Of 35,872 statements with bind markers that 0.7.0 accepts, none is refused. In 297 a marker has another type; the twelve that were read all follow a `coalesce` of several types.
+
 ## Not covered
 
 Text, sets, user-defined types, bind markers, decimal division, clock steps, and several commands in one transaction. The simulator has the last.

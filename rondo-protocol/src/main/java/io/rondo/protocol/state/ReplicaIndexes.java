@@ -206,8 +206,7 @@ final class ReplicaIndexes {
                     // An outcome that waits for a copy keeps no delta, which the memory estimate does not count.
                     entry.outcomeDelta =
                             outcome instanceof Apply apply && entry.token.range.isCurrent() ? apply.delta() : null;
-                    raisePayloadBytes(
-                            txn, Write.countBytes(entry.outcome.effect().writes()));
+                    raisePayloadBytes(txn, entry.outcome.effect().countBytes());
                 }
             }
         }
