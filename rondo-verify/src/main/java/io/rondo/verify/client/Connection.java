@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
@@ -28,6 +29,7 @@ public final class Connection implements AutoCloseable {
     private final Supplier<Map<Integer, InetSocketAddress>> members;
     private final CqlSession session;
     private final RondoClient library;
+    private volatile BooleanSupplier allowsSpeculation = () -> true;
 
     /** Connects to {@code members}, which gives the current nodes by number. */
     public Connection(Supplier<Map<Integer, InetSocketAddress>> members, String datacenter) {
@@ -93,7 +95,13 @@ public final class Connection implements AutoCloseable {
     List<Row> executeAt(int node, Statement<?> statement) {
         Node coordinator =
                 node == Attempt.ANY_NODE ? null : findConnectedNode(node).orElseThrow(NoNodeAvailableException::new);
-        return session.execute(statement.setNode(coordinator).setTimeout(null)).all();
+        Statement<?> allowed = allowsSpeculation.getAsBoolean() ? statement : statement.setExecutionProfileName(null);
+        return session.execute(allowed.setNode(coordinator).setTimeout(null)).all();
+    }
+
+    /** While {@code condition} is false, statements ignore {@link Call#SPECULATIVE_PROFILE}. The driver still resends them. */
+    public void limitSpeculation(BooleanSupplier condition) {
+        allowsSpeculation = condition;
     }
 
     @Override

@@ -49,6 +49,7 @@ public final class LocalCluster implements AutoCloseable {
     private final AtomicInteger lastNode = new AtomicInteger();
     private final Object faultFileLock = new Object();
     private volatile CommandRunner runner;
+    private volatile boolean isUpgraded;
     private volatile boolean hasRegions;
     private int allocatedHostCount;
 
@@ -58,6 +59,7 @@ public final class LocalCluster implements AutoCloseable {
         this.initialRunner = initialRunner;
         this.upgradedRunner = upgradedRunner;
         this.runner = initialRunner;
+        isUpgraded = initialRunner.equals(upgradedRunner);
         this.directory = directory;
         this.baseAddress = baseAddress;
     }
@@ -118,8 +120,17 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     /** Selects the release that runs the following commands. */
-    void selectRelease(boolean isUpgraded) {
-        runner = isUpgraded ? upgradedRunner : initialRunner;
+    void selectRelease(boolean usesUpgradedRelease) {
+        runner = usesUpgradedRelease ? upgradedRunner : initialRunner;
+    }
+
+    /** Whether no node runs the initial release of an upgrade. */
+    public boolean isUpgraded() {
+        return isUpgraded;
+    }
+
+    void markUpgraded() {
+        isUpgraded = true;
     }
 
     boolean isUpgradedReleaseSelected() {

@@ -43,6 +43,7 @@ public final class UpgradeFaults {
         upgrade.restartZone(3, Restart.LONG_OUTAGE);
         cluster.selectRelease(true);
         upgrade.restartZone(3, Restart.CRASH);
+        cluster.markUpgraded();
         // The nodes change to the new messages and commands once they learn that the upgrade is complete.
         Thread.sleep(STEP_INTERVAL_MILLIS);
     }

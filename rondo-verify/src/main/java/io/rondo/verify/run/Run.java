@@ -41,6 +41,8 @@ public record Run(Scenario scenario, long seed, Duration duration, int stepsPerS
 
         try (Connection connection = new Connection(cluster::getMembers, LocalCluster.DATACENTER);
                 ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            // Release 0.7.0 can apply a speculative copy after its request has returned (W223).
+            connection.limitSpeculation(cluster::isUpgraded);
             FaultInjector injector = new FaultInjector(cluster, timeline, connection::isConnectedToAllMembers);
             Recorder recorder = new Recorder(connection, timeline, scenario.workloads(), random.split());
             runLoad(recorder, timeline, Request.Phase.SETUP, WARM_UP);
