@@ -179,6 +179,11 @@ public final class WriteCommand implements Command {
     }
 
     @Override
+    public boolean isProvisional(byte[] result) {
+        return CommandResult.isUnproven(result);
+    }
+
+    @Override
     public boolean addsData() {
         return program.mutations().stream()
                 .anyMatch(mutation -> mutation instanceof Mutation.Update update
