@@ -6,3 +6,8 @@
 - **Reproduction.** With one stalled I/O thread in the driver, [a client](../scripts/SpeculativePlainWrite.java) saw 10 of 11 overwritten values return, and 7 of 8 on 0.6.0.
 - **Status.** Open. The node receives the same frames as for a new, equal write after a response that did arrive. A speculative execution has its own retry count, so `ReadTimeout` does not separate them either. A plug-in avoids it.
 - **Test.** `ResentWriteTest.speculativeCopyOfJavaUndoesNothingWhileTheFirstResponseIsUnhandled` expects the failure.
+
+## Release 0.8.0
+
+If the copy was stamped before the first response was sent, the coordinator submits it up to eight more times while it waits for the acknowledgement of that response, and challenges it only then.
+That needs further requests on the first connection, so the bug stays open. Test: `speculativeCopyOfJavaIsNotChallengedAtOnceWhileTheFirstResponseIsUnacknowledged`.

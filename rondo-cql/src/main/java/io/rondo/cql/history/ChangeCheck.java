@@ -210,6 +210,7 @@ final class ChangeCheck {
     }
 
     private byte[] encodeSuspicions(int suspicions) {
+        history.blockCopies(suspicions);
         boolean isDuplicate = Suspicion.DUPLICATE.isIn(suspicions);
         boolean hasLaterEqualWrite =
                 !isDuplicate && Suspicion.REPEATED.isIn(suspicions) && !Objects.equals(unconfirmedWrite, equalWrite);

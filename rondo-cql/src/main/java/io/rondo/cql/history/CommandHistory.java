@@ -81,17 +81,41 @@ final class CommandHistory {
         for (int index = 0; index < command.getHistoryCount(); index++) {
             WriteHistory candidate = getHistory(index);
             long forgottenMicros = candidate.getForgottenMicros(mustBeApplied);
-            if (position != null && forgottenMicros < position.micros()) {
+            boolean isFiltered = (command.getConfirmation(index).isPresent() || !command.hasRelease07Rules())
+                    && candidate.mayBeResent(getFilteredFingerprint());
+            if (position != null && (forgottenMicros < position.micros() || (position.blocksCopies() && isFiltered))) {
                 continue;
             }
             if ((!command.hasRelease07Rules() && candidate.isBelowHorizon(mustBeApplied))
                     || (forgottenMicros != 0 && identity.sentMicros() <= forgottenMicros + getMaxCopyDelayMicros())
-                    || (command.getConfirmation(index).isPresent()
-                            && candidate.mayBeResent(identity.contentFingerprint()))) {
+                    || isFiltered) {
                 return true;
             }
         }
         return false;
+    }
+
+    /**
+     * Call if the write is stopped by {@code suspicions}. A busy history can drop all entries between a challenge and its retry, so it must
+     * stop the resends of that retry. See {@link HistoryPosition#blocksCopies}.
+     */
+    void blockCopies(int suspicions) {
+        if (command.hasRelease07Rules() || !Suspicion.FORGOTTEN.isIn(suspicions)) {
+            return;
+        }
+        for (int index = 0; index < command.getHistoryCount(); index++) {
+            WriteHistory candidate = getHistory(index);
+            if (!candidate.mayBeResent(getFilteredFingerprint())) {
+                candidate.addOverdueFingerprints(new long[] {getFilteredFingerprint()});
+            }
+        }
+    }
+
+    /** The one that all copies of the write share. */
+    private long getFilteredFingerprint() {
+        return identity.contentFingerprint() != WriteIdentity.NO_FINGERPRINT || command.hasRelease07Rules()
+                ? identity.contentFingerprint()
+                : identity.exactFingerprint();
     }
 
     /** Null under the rules of release 0.7.0. */
@@ -134,6 +158,7 @@ final class CommandHistory {
                 ? Suspicion.FORGOTTEN.getMaskIf(winner == null && mayHaveForgotten(true))
                 : Suspicion.DUPLICATE.getMask();
         if ((suspicions & ~command.getWaiver().suspicions()) != Suspicion.NONE) {
+            blockCopies(suspicions);
             return new Finding.Suspected(
                             suspicions,
                             duplicate,

@@ -38,9 +38,12 @@ public sealed interface Finding {
             long commitMicros,
             @Nullable Details details)
             implements Finding {
-        public HistoryPosition getPosition() {
+        /** {@code wereCopiesBlocked} is the {@link HistoryPosition#blocksCopies} of an earlier finding of the same write. */
+        public HistoryPosition getPosition(boolean wereCopiesBlocked) {
             return new HistoryPosition(
-                    details != null ? details.nextSequence : entry != null ? entry.sequence() + 1 : 0, commitMicros);
+                    details != null ? details.nextSequence : entry != null ? entry.sequence() + 1 : 0,
+                    commitMicros,
+                    wereCopiesBlocked || (details != null && Suspicion.FORGOTTEN.isIn(suspicions)));
         }
 
         /** An upper bound of the commit times of the dropped entries. */

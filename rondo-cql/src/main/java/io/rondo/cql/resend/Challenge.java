@@ -17,10 +17,11 @@ import org.jspecify.annotations.Nullable;
 record Challenge(int state, @Nullable HistoryPosition position, boolean isDuplicate, boolean mayAwaitResponse) {
     static final Challenge WITHOUT_HISTORY = new Challenge(Finding.NO_STATE, null, false, false);
 
-    static Challenge of(Finding.Suspected finding, boolean mayAwaitResponse) {
+    static Challenge of(
+            Finding.Suspected finding, boolean mayAwaitResponse, @Nullable HistoryPosition earlierPosition) {
         return new Challenge(
                 finding.state(),
-                finding.getPosition(),
+                finding.getPosition(earlierPosition != null && earlierPosition.blocksCopies()),
                 Suspicion.DUPLICATE.isIn(finding.suspicions()),
                 mayAwaitResponse);
     }
@@ -28,7 +29,7 @@ record Challenge(int state, @Nullable HistoryPosition position, boolean isDuplic
     static Challenge of(Finding.ConditionFailed failure) {
         return new Challenge(
                 Finding.NO_STATE,
-                new HistoryPosition(failure.winner().sequence() + 1, failure.commitMicros()),
+                new HistoryPosition(failure.winner().sequence() + 1, failure.commitMicros(), false),
                 false,
                 false);
     }

@@ -105,7 +105,9 @@ final class CheckedSubmission implements Callback<byte[]> {
 
     private void detectConcurrency(@Nullable Hint hint) {
         // A stalled connection also delivers equal writes together: the abandoned copies of successive requests.
-        if (frame.wasDelayedInTransit && mayBeAbandonedBatch()) {
+        if (frame.wasDelayedInTransit
+                && (mayBeAbandonedBatch()
+                        || (write.isIdempotent() && frame.has(DriverTrait.RESENDS_WITH_NEW_TIMESTAMP)))) {
             frame.record.mayBeAbandoned = true;
         }
         boolean hasConcurrentWrite = frame.record.hasConcurrentEqualWrite() && !frame.isStalled();
@@ -298,7 +300,12 @@ final class CheckedSubmission implements Callback<byte[]> {
     }
 
     private WitnessQuery createQuery() {
-        return new WitnessQuery.EqualWrites(frame.fingerprint, frame.driverTimestamp);
+        Retry retry = frame.retry;
+        long timestamp = frame.driverTimestamp;
+        return retry != null && retry.mayFollowTimeout() && findChallengedPosition() != null
+                ? new WitnessQuery.EqualWritesBetween(
+                        frame.fingerprint, (int) Math.min(retry.challengeTimestamp(), timestamp), (int) timestamp)
+                : new WitnessQuery.EqualWrites(frame.fingerprint, timestamp);
     }
 
     private void resolveForgotten(Finding.Suspected finding) {
@@ -310,7 +317,8 @@ final class CheckedSubmission implements Callback<byte[]> {
     }
 
     private void challengeFirstAttempt(Finding.Suspected finding, boolean mayAwaitResponse) {
-        frame.challengeFirstAttempt(Challenge.of(finding, mayAwaitResponse), finding.maxDriverTimestamp());
+        frame.challengeFirstAttempt(
+                Challenge.of(finding, mayAwaitResponse, findChallengedPosition()), finding.maxDriverTimestamp());
     }
 
     private void resolveDuplicate(Finding.Suspected finding, ResponseStatus status) {
@@ -338,8 +346,11 @@ final class CheckedSubmission implements Callback<byte[]> {
         if (frame.channel.isClosed) {
             frame.refuse("its connection has closed");
         } else if (needsResponse && mayBeResend(status)) {
-            // Another thread's equal write has followed the challenge, or this is the resend of that write.
-            if (!(frame.mayFollowTimeout() && status == ResponseStatus.SENT && tryRecheck())) {
+            // A retry cannot have a second timeout, and a speculative copy survives one until its driver has the
+            // response.
+            boolean needsReceipt =
+                    status == ResponseStatus.PROCESSING || (status == ResponseStatus.SENT && frame.mayFollowTimeout());
+            if (!(needsReceipt && frame.has(DriverTrait.REUSES_STREAM_IDS) && tryRecheck())) {
                 challengeFirstAttempt(finding, mayAwaitResponse);
             }
         } else if (REPEATED.isIn(finding.suspicions()) && finding.hasOtherWitnesses()) {
@@ -353,7 +364,8 @@ final class CheckedSubmission implements Callback<byte[]> {
             clearWitness(finding, entry);
         } else if (frame.isRetriedIfAbandoned() || hasHadAllChallenges(finding, entry)) {
             submitUnlessLate(rowSuspicions);
-        } else if (!frame.tryChallenge(Challenge.of(finding, mayAwaitResponse), finding.maxDriverTimestamp())) {
+        } else if (!frame.tryChallenge(
+                Challenge.of(finding, mayAwaitResponse, findChallengedPosition()), finding.maxDriverTimestamp())) {
             if (!mayBeAbandonedRetry(finding, entry)) {
                 submitUnlessLate(rowSuspicions);
             } else if (!tryRecheck()) {
@@ -389,12 +401,17 @@ final class CheckedSubmission implements Callback<byte[]> {
      * sends those to other nodes, so an equal write of this node is another request.
      */
     private boolean mayBeAbandonedRetry(Finding.Suspected finding, HistoryEntry entry) {
-        if (frame.retry == null || isSentConcurrently || entry.coordinator().equals(frame.guard.localId)) {
+        if (frame.retry == null || isSentConcurrently) {
             return false;
         }
         Challenge challenge = frame.retry.challenge();
-        return (challenge.position() != null && challenge.position().precedes(entry))
-                || (challenge.mayAwaitResponse() && finding.maxDriverTimestamp() > frame.driverTimestamp);
+        boolean isSuperseded = finding.maxDriverTimestamp() > frame.driverTimestamp;
+        boolean isOtherNode = !entry.coordinator().equals(frame.guard.localId);
+        return (isSuperseded && frame.wasDelayedInTransit)
+                || (isOtherNode
+                        && challenge.position() != null
+                        && challenge.position().precedes(entry))
+                || (isOtherNode && isSuperseded && challenge.mayAwaitResponse());
     }
 
     /** Submits the write again, unless that has been tried too often. It runs if it changes nothing by then. */

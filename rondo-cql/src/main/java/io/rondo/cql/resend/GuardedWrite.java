@@ -74,7 +74,7 @@ public final class GuardedWrite {
                         DelayEstimator.getOffsetMicros(driverTimestamp, guard.clock.getCalendarMicros())
                                 - arrivalDelayMicros);
         retry = guard.permits.usePermit(fingerprint, channel, driverTimestamp, arrivalMicros);
-        record = guard.witnessTable.addRecord(fingerprint, channel);
+        record = guard.witnessTable.addRecord(fingerprint, driverTimestamp, channel);
     }
 
     /** Call if {@code request} gets {@code UNPREPARED} before it has become a guarded write. */
@@ -185,7 +185,12 @@ public final class GuardedWrite {
         if (!channel.hasAnsweredWrite) {
             channel.hasAnsweredWrite = true;
         }
-        record.recordFlush(streamId);
+        record.recordFlush(streamId, getMinCurrentTimestamp());
+    }
+
+    /** A lower bound of what the client's clock shows now. */
+    private long getMinCurrentTimestamp() {
+        return driverTimestamp + (getNowMicros() - arrivalMicros);
     }
 
     public boolean has(DriverTrait trait) {
@@ -300,6 +305,7 @@ public final class GuardedWrite {
                         record,
                         driverTimestamp,
                         minRenewedTimestamp,
+                        getMinCurrentTimestamp(),
                         channel.preparationCount.get() + (isUnprepared && request.isPrepared() ? 1 : 0),
                         challenge,
                         retry == null ? 1 : retry.challengeCount() + 1,

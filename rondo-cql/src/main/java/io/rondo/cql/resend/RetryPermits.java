@@ -28,6 +28,7 @@ final class RetryPermits {
      *
      * @param record tells when the driver has handled the challenge
      * @param minRenewedTimestamp a lower bound of the retry's timestamp, unless it keeps {@code driverTimestamp}
+     * @param challengeTimestamp see {@link Retry#challengeTimestamp}
      * @param minPreparationCount the retry follows so many preparations on {@code channel}
      * @param challengeCount includes this challenge
      */
@@ -36,6 +37,7 @@ final class RetryPermits {
             WitnessTable.WriteRecord record,
             long driverTimestamp,
             long minRenewedTimestamp,
+            long challengeTimestamp,
             int minPreparationCount,
             Challenge challenge,
             int challengeCount,
@@ -48,12 +50,14 @@ final class RetryPermits {
      * @param mayFollowTimeout whether a challenge may have been a timeout, so that the write would not be retried after another
      * @param timestampStepMicros by how much its driver timestamp exceeds that of the challenged write
      * @param challenge the last one
+     * @param challengeTimestamp a lower bound of the timestamps that the driver has given since it received that challenge
      */
     record Retry(
             boolean isPlausible,
             boolean mayFollowTimeout,
             long timestampStepMicros,
             Challenge challenge,
+            long challengeTimestamp,
             int challengeCount) {
         boolean hasSameTimestamp() {
             return timestampStepMicros == 0;
@@ -161,13 +165,19 @@ final class RetryPermits {
                             0,
                             new Challenge(
                                     Finding.NO_STATE, oldestPermit.challenge().position(), false, true),
+                            oldestPermit.challengeTimestamp() - TIMESTAMP_RESOLUTION_MICROS,
                             0);
         }
         Permit permit = match.permit;
         int challengeCount = match.isUsed ? 1 : permit.challengeCount();
         match.isUsed = true;
         return new Retry(
-                true, mayFollowTimeout, driverTimestamp - permit.driverTimestamp(), permit.challenge(), challengeCount);
+                true,
+                mayFollowTimeout,
+                driverTimestamp - permit.driverTimestamp(),
+                permit.challenge(),
+                permit.challengeTimestamp() - TIMESTAMP_RESOLUTION_MICROS,
+                challengeCount);
     }
 
     /** The oldest unused permit matches, unless a newer one has exactly the timestamp of the write. */

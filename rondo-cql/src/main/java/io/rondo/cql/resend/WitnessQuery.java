@@ -12,9 +12,23 @@ import org.jspecify.annotations.Nullable;
 sealed interface WitnessQuery {
     long WINNER_FLAG = 1L << WriteIdentity.FINGERPRINT_BITS;
     long ANY_WINNER_FLAG = WINNER_FLAG << 1;
+    long INTERVAL_FLAG = WINNER_FLAG << 2;
 
-    /** For all writes with {@code fingerprint}. {@code driverTimestamp} keeps a later write from sharing the reply to an earlier one. */
+    /**
+     * For all writes with {@code fingerprint}, on behalf of one with {@code driverTimestamp}. The reply is {@code PROCESSING} in place of
+     * {@code SENT} if that one was stamped before their response, as a speculative copy is.
+     */
     record EqualWrites(long fingerprint, long driverTimestamp) implements WitnessQuery {}
+
+    /**
+     * Like {@link EqualWrites}, on behalf of a retry. Only a write that was stamped between the challenge and the retry can have the retry
+     * as its resend, so {@code SENT} counts as {@code RECEIVED} for the others. The bounds are the low bits of driver timestamps.
+     */
+    record EqualWritesBetween(long fingerprint, int minTimestamp, int maxTimestamp) implements WitnessQuery {
+        boolean contains(long driverTimestamp) {
+            return (int) driverTimestamp - minTimestamp >= 0 && maxTimestamp - (int) driverTimestamp >= 0;
+        }
+    }
 
     /** For the conditional write that is the entry {@code sequence} of its history, on behalf of a client with {@code clockId}. */
     record Winner(long fingerprint, int sequence, int clockId) implements WitnessQuery {}
@@ -33,6 +47,10 @@ sealed interface WitnessQuery {
         if (origin.connectionId() == (fingerprint | ANY_WINNER_FLAG)) {
             return new AnyWinner(fingerprint, origin.timestamp());
         }
+        if (origin.connectionId() == (fingerprint | INTERVAL_FLAG)) {
+            return new EqualWritesBetween(
+                    fingerprint, (int) (origin.timestamp() >> Integer.SIZE), (int) origin.timestamp());
+        }
         return origin.connectionId() == (fingerprint | WINNER_FLAG)
                 ? new Winner(fingerprint, (int) (origin.timestamp() >> Integer.SIZE), (int) origin.timestamp())
                 : null;
@@ -42,6 +60,12 @@ sealed interface WitnessQuery {
         return switch (this) {
             case EqualWrites query ->
                 new WriteOrigin(witness.nodeId(), witness.incarnation(), query.fingerprint, query.driverTimestamp);
+            case EqualWritesBetween query ->
+                new WriteOrigin(
+                        witness.nodeId(),
+                        witness.incarnation(),
+                        query.fingerprint | INTERVAL_FLAG,
+                        (long) query.minTimestamp << Integer.SIZE | Integer.toUnsignedLong(query.maxTimestamp));
             case AnyWinner query ->
                 new WriteOrigin(
                         witness.nodeId(),

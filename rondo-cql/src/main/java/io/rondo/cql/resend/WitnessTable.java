@@ -44,6 +44,7 @@ final class WitnessTable {
     static final class WriteRecord {
         private final Bucket bucket;
         private final long fingerprint;
+        private final long driverTimestamp;
         private final ClientChannel channel;
         private final long id;
         private @Nullable WriteRecord newer;
@@ -62,8 +63,12 @@ final class WitnessTable {
         private int winnerSequence;
         private volatile long responseIndex = StreamReuse.NO_INDEX;
 
-        private WriteRecord(Bucket bucket, long fingerprint, ClientChannel channel) {
+        /** A request with a lower driver timestamp was sent before the response to this write. {@link #state} publishes it. */
+        private long flushTimestamp;
+
+        private WriteRecord(Bucket bucket, long fingerprint, long driverTimestamp, ClientChannel channel) {
             this.bucket = bucket;
+            this.driverTimestamp = driverTimestamp;
             this.fingerprint = fingerprint;
             this.channel = channel;
             id = bucket.nextId++;
@@ -128,7 +133,8 @@ final class WitnessTable {
         }
 
         /** Call on the connection's thread. */
-        void recordFlush(int streamId) {
+        void recordFlush(int streamId, long newFlushTimestamp) {
+            flushTimestamp = newFlushTimestamp;
             boolean isAcknowledged = channel.driver.has(DriverTrait.REUSES_STREAM_IDS);
             if (isAcknowledged) {
                 responseIndex = channel.streams.recordResponse(streamId);
@@ -169,6 +175,16 @@ final class WitnessTable {
             }
         }
 
+        private ResponseStatus refineSentStatus(WitnessQuery query) {
+            return switch (query) {
+                case WitnessQuery.EqualWrites equal
+                when equal.driverTimestamp() < flushTimestamp -> ResponseStatus.PROCESSING;
+                case WitnessQuery.EqualWritesBetween interval
+                when !interval.contains(driverTimestamp) -> ResponseStatus.RECEIVED;
+                default -> ResponseStatus.SENT;
+            };
+        }
+
         private State queryState() {
             isQueried = true;
             return state;
@@ -197,10 +213,10 @@ final class WitnessTable {
         Arrays.setAll(buckets, _ -> new Bucket());
     }
 
-    WriteRecord addRecord(long fingerprint, ClientChannel channel) {
+    WriteRecord addRecord(long fingerprint, long driverTimestamp, ClientChannel channel) {
         Bucket bucket = getBucket(fingerprint);
         synchronized (bucket) {
-            WriteRecord record = new WriteRecord(bucket, fingerprint, channel);
+            WriteRecord record = new WriteRecord(bucket, fingerprint, driverTimestamp, channel);
             record.older = bucket.newest;
             if (bucket.newest != null) {
                 bucket.newest.newer = record;
@@ -255,9 +271,10 @@ final class WitnessTable {
             return winner.getStatus(waiter.channel());
         }
         // A failed condition itself waits for a winner, so no query for a winner may wait for one.
-        boolean isForWinner = !(waiter.query() instanceof WitnessQuery.EqualWrites);
+        boolean isForWinner =
+                waiter.query() instanceof WitnessQuery.Winner || waiter.query() instanceof WitnessQuery.AnyWinner;
         ResponseStatus status = switch (waiter.query()) {
-            case WitnessQuery.EqualWrites _ -> ResponseStatus.RECEIVED;
+            case WitnessQuery.EqualWrites _, WitnessQuery.EqualWritesBetween _ -> ResponseStatus.RECEIVED;
             case WitnessQuery.Winner _ -> ResponseStatus.SENT;
             case WitnessQuery.AnyWinner _ -> ResponseStatus.POSSIBLY_LOST;
         };
@@ -268,7 +285,10 @@ final class WitnessTable {
                     && record.id < waiter.endId()
                     && record.queryState() != State.UNSUBMITTED
                     && !(isForWinner && record.state == State.NOT_APPLIED)) {
-                status = Witnesses.getWeaker(status, record.getStatus(waiter.channel()));
+                ResponseStatus recordStatus = record.getStatus(waiter.channel());
+                status = Witnesses.getWeaker(
+                        status,
+                        recordStatus == ResponseStatus.SENT ? record.refineSentStatus(waiter.query()) : recordStatus);
             }
         }
         return status;

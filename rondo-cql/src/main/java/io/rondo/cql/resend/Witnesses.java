@@ -22,6 +22,7 @@ final class Witnesses {
             ResponseStatus.PENDING,
             ResponseStatus.UNREACHABLE,
             ResponseStatus.POSSIBLY_LOST,
+            ResponseStatus.PROCESSING,
             ResponseStatus.SENT,
             ResponseStatus.RECEIVED);
 

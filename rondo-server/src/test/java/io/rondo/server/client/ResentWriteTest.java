@@ -33,6 +33,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -1021,6 +1022,8 @@ class ResentWriteTest {
     @ValueSource(strings = {JAVA, GOCQL})
     void abandonedExecutionsOfAPreparedWriteUndoNothing(String driverName) throws IOException {
         connectDriver(driverName);
+        // A slow test machine must make no write late.
+        cluster.freezeClocks();
         byte[] id = prepareStatement(stalled, SET_A);
         for (long timestamp = 10; timestamp < 200; timestamp += 10) {
             applyPreparedWrite(healthy, SET_A, timestamp);
@@ -1037,6 +1040,7 @@ class ResentWriteTest {
     @ValueSource(strings = {JAVA, GOCQL})
     void repeatedWritesOnAlternatingConnectionsAllApply(String driverName) throws IOException {
         connectDriver(driverName);
+        cluster.freezeClocks();
         for (int index = 0; index < 20; index++) {
             applyPreparedWrite(index % 4 < 2 ? healthy : stalled, index % 2 == 0 ? SET_A : SET_B, 10L * index);
 
@@ -1645,20 +1649,34 @@ class ResentWriteTest {
         }
     }
 
-    /** The retry stalls, and the driver resends the write after it has closed that connection. */
+    /** The retry is delayed. If its resend ran meanwhile, the history would have forgotten that. */
     @Test
-    void lateRetryUndoesNothingAfterItsResendHasBeenForgotten() throws IOException {
-        connectDriver(PYTHON);
+    void retryRunsAfterManyWritesToItsPartitionBecauseItsResendCannot() throws IOException {
+        connectDriver(JAVA);
         cluster.freezeClocks();
         long timestamp = cluster.clusterMicros.getAsLong();
         overflowHistory(2);
-        assertThat(send(stalled, SET_A, timestamp)).isInstanceOf(WriteTimeout.class);
-        assertThat(sendWithDefaultRetry(healthy, SET_A, timestamp)).isInstanceOf(Result.class);
+        assertThat(send(stalled, SET_A, timestamp)).isInstanceOf(ReadTimeout.class);
+
+        assertThat(send(healthy, SET_A, getFutureTimestamp()))
+                .as("an error that a resend does not retry")
+                .isInstanceOf(ReadTimeout.class);
         cluster.clusterMicros = () -> timestamp + 2_000_000;
         overflowHistory(2, "other", 6000 * ROUND_MICROS);
 
-        assertThat(send(stalled, SET_A, timestamp)).isInstanceOf(WriteTimeout.class);
-        assertThat(readValues()).containsExactly("b");
+        assertThat(send(stalled, SET_A, timestamp + 1000)).isInstanceOf(Result.class);
+        assertThat(readValues()).containsExactly("a");
+    }
+
+    @Test
+    void distinctWriteThatManyOthersOvertakeNeedsNoRetry() throws IOException {
+        connectDriver(JAVA);
+        long timestamp = cluster.clusterMicros.getAsLong();
+        overflowHistory(2);
+
+        Message response = send(stalled, SET_A + " IF v = 'b'", timestamp);
+
+        KnownBug.expectFailure("U265", () -> assertThat(response).isInstanceOf(Rows.class));
     }
 
     @ParameterizedTest
@@ -1683,6 +1701,65 @@ class ResentWriteTest {
 
         assertThat(send(healthy, SET_A, 6000)).isInstanceOf(ReadTimeout.class);
         assertThat(readValues()).containsExactly("b");
+    }
+
+    /** That write was stamped before the challenge or after the retry, and its connection then stays idle. */
+    @ParameterizedTest
+    @ValueSource(longs = {1000, 9000})
+    void retryGetsNoSecondTimeoutAfterTheUnacknowledgedEqualWriteOfAnotherThread(long otherTimestamp)
+            throws IOException {
+        connectDriver(JAVA);
+        cluster.freezeClocks();
+        long timestamp = cluster.clusterMicros.getAsLong();
+        byte[] id = prepareStatement(healthy, SET_A);
+        try (RawClient idle = openConnection(2, JAVA, "client")) {
+            applyPreparedWrite(idle, SET_A, timestamp + 500);
+            overwriteAsOtherClient();
+            assertThat(healthy.call(new Execute(id, createOptions(timestamp + 5000))))
+                    .isInstanceOf(ReadTimeout.class);
+            applyPreparedWrite(idle, SET_A, timestamp + otherTimestamp);
+            assertThat(send(stalled, SET_B, timestamp + 100)).isInstanceOf(Result.class);
+
+            Message response = healthy.call(new Execute(id, createOptions(timestamp + 6000)));
+
+            assertThat(response).isInstanceOfAny(Result.class, Unprepared.class);
+        }
+    }
+
+    /** The second resend is the same frame as the retry of a new write that was taken for the first one. */
+    @Test
+    void secondOfTwoEqualResendsOfJavaUndoesNothing() throws Exception {
+        connectDriver(JAVA);
+        cluster.freezeClocks();
+        long timestamp = cluster.clusterMicros.getAsLong();
+        assertThat(send(stalled, SET_A, timestamp)).isInstanceOf(Result.class);
+        assertThat(send(stalled, SET_A, timestamp + 1000)).isInstanceOf(Result.class);
+        closeStalledConnection();
+        overwriteAsOtherClient();
+        assertThat(send(healthy, SET_A, timestamp + 2000)).isInstanceOf(ReadTimeout.class);
+
+        send(healthy, SET_A, timestamp + 3000);
+
+        List<String> values = readValues();
+        KnownBug.expectFailure("W207", () -> assertThat(values).containsExactly("b"));
+    }
+
+    /** The first resend was prepared again, which renewed the timestamp, and then lost its connection too. */
+    @Test
+    void secondResendOfANodeJsBatchUndoesNothing() throws IOException {
+        connectDriver(NODE);
+        cluster.freezeClocks();
+        long timestamp = cluster.clusterMicros.getAsLong();
+        assertThat(stalled.call(createBatch(prepareStatement(stalled, SET_A), timestamp)))
+                .isInstanceOf(Result.class);
+        overwriteAsOtherClient();
+
+        if (healthy.call(createBatch(prepareStatement(healthy, SET_A), timestamp + 1000)) instanceof Unprepared) {
+            healthy.call(createBatch(prepareStatement(healthy, SET_A), timestamp + 2000));
+        }
+
+        List<String> values = readValues();
+        KnownBug.expectFailure("W310", () -> assertThat(values).containsExactly("b"));
     }
 
     @Test
@@ -1779,6 +1856,31 @@ class ResentWriteTest {
         overwriteAsOtherClient();
 
         assertThat(sendWithDefaultRetry(healthy, SET_A, 1000)).isInstanceOf(WriteTimeout.class);
+        assertThat(readValues()).containsExactly("b");
+    }
+
+    /** The driver would retry the copy after a challenge that it handles before the first response. */
+    @Test
+    void speculativeCopyOfJavaIsNotChallengedAtOnceWhileTheFirstResponseIsUnacknowledged() throws Exception {
+        connectDriver(JAVA);
+        AtomicLong elapsedMicros = cluster.freezeClocks();
+        long timestamp = cluster.clusterMicros.getAsLong();
+        Runnable firstDelivery = sendWithoutResult(stalled, SET_A, timestamp);
+        elapsedMicros.set(5000);
+        firstDelivery.run();
+        assertThat(stalled.receive().message).isInstanceOf(Result.class);
+        overwriteAsOtherClient();
+        Runnable copyDelivery = sendWithoutResult(healthy, SET_A, timestamp + 2000);
+        CompletableFuture<Runnable> recheckDelivery = new CompletableFuture<>();
+        cluster.resultInterceptor = recheckDelivery::complete;
+
+        copyDelivery.run();
+
+        Runnable delivery = recheckDelivery.get(TestCluster.MAX_WAIT.toSeconds(), TimeUnit.SECONDS);
+        cluster.resultInterceptor = Runnable::run;
+        stalled.query("SELECT v FROM ks.t WHERE k = 2");
+        delivery.run();
+        assertThat(healthy.receive().message).isInstanceOf(ReadTimeout.class);
         assertThat(readValues()).containsExactly("b");
     }
 
