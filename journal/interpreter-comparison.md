@@ -21,7 +21,7 @@ A model wrote both the fixes and the interpreter, in that order, so the rules fo
 ## Results
 
 On 0.7.0, all 40 seeds of CI fail, most of them first at a valid statement that it refuses. With the fixes, the first 600 seeds found [W282](bugs/W282-key-of-an-absent-let-row.md), and a statement that the fix of W241 had made invalid.
-Seeds 601 to 5,000, with 660,000 requests, then passed.
+Seeds 601 to 8,000, with 1.1 million requests, then passed, and so did 1,500 seeds at the feature level of 0.7.0.
 
 The generator also served two checks of the upgrade, with both releases' classes:
 
