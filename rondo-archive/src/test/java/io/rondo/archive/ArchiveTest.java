@@ -8,6 +8,7 @@ import io.rondo.archive.catalog.ArchiveScrubber;
 import io.rondo.archive.catalog.Catalog;
 import io.rondo.archive.catalog.CatalogLoader;
 import io.rondo.archive.catalog.LogFollower;
+import io.rondo.archive.catalog.LogFork;
 import io.rondo.archive.catalog.LogView;
 import io.rondo.archive.catalog.RangePlan;
 import io.rondo.archive.catalog.RestoreHolds;
@@ -21,6 +22,7 @@ import io.rondo.archive.format.ObjectIndex;
 import io.rondo.archive.format.ObjectWriter;
 import io.rondo.archive.format.SegmentKey;
 import io.rondo.archive.format.SegmentMerger;
+import io.rondo.archive.format.UnreadableObjectException;
 import io.rondo.archive.restore.PlanReader;
 import io.rondo.archive.restore.RowMerger;
 import io.rondo.protocol.archive.LogEntry;
@@ -62,7 +64,9 @@ class ArchiveTest {
     private Archive archive;
     private ArchiveScrubber scrubber;
     private int firstRange;
+    private int endRange = RANGES.getCount();
     private int lossEpoch;
+    private int valueOffset;
     private long calendarOffsetMicros;
 
     @BeforeEach
@@ -227,8 +231,112 @@ class ArchiveTest {
         writeSegment(1, 10, 20);
         lossEpoch = 5;
         writeSegment(2, 18, 60);
-        assertThat(loadCatalog().getWindows()).containsExactly(createWindow(12, 20));
+        assertThat(ArchiveContents.fromCatalog(loadCatalog(), 60 * SECOND).restorable())
+                .containsExactly(createPeriod(12, 20));
         assertThat(loadCatalog().listGaps(60 * SECOND)).hasSize(1);
+    }
+
+    /** W301, G24. Node 2 resumes 80 s behind the date. Its writes have other values. */
+    @Test
+    void recoveryThatSetsClusterTimeBackKeepsBothBranchesApart() throws Exception {
+        writeBases(10, 12);
+        writeSegment(1, 10, 50);
+        writeBases(60, 62);
+        writeSegment(1, 50, 90);
+        writeSegment(3, 32, 32, Bound.of(18 * SECOND), Bound.of(19 * SECOND));
+        calendarOffsetMicros = 80 * SECOND;
+        writeSegment(2, 20, 20, Bound.of(18 * SECOND), Bound.of(19 * SECOND));
+        lossEpoch = 5;
+        valueOffset = 1;
+        writeSegment(2, 30, 31);
+        assertThatThrownBy(() -> loadCatalog().resolvePoint(null)).hasMessageContaining("a gap follows");
+        assertThat(loadCatalog().findRangesNeedingBase(0, 31 * SECOND).cardinality())
+                .isEqualTo(3);
+        writeBases(33, 35);
+        writeSegment(2, 31, 70);
+        Catalog catalog = loadCatalog();
+
+        assertThat(catalog.findRangesNeedingBase(0, 70 * SECOND).isEmpty()).isTrue();
+        assertThat(catalog.resolvePoint(null)).isEqualTo(70 * SECOND);
+        assertThat(ArchiveContents.fromCatalog(catalog, 70 * SECOND).restorable())
+                .containsExactly(createPeriod(12, 90), createPeriod(115, 150));
+        for (int second : List.of(15, 25, 40, 65, 90, 120, 150)) {
+            Instant time = Instant.ofEpochSecond(second);
+            Catalog branch = catalog.selectBranch(time);
+            long pointMicros = branch.resolvePoint(time);
+            assertThat(PlanReader.readRows(archive, branch.createPlan(0, pointMicros), pointMicros)
+                            .values())
+                    .containsExactly(new byte[] {(byte) (second < 100 ? second - 1 : second - 80)});
+            assertThat(loadCatalog().selectSameBranch(branch, pointMicros).createPlan(0, pointMicros))
+                    .isEqualTo(branch.createPlan(0, pointMicros));
+        }
+        assertThatThrownBy(() -> catalog.createPlan(0, catalog.resolvePoint(Instant.ofEpochSecond(95))))
+                .hasMessageContaining("cannot be restored");
+
+        LogFork fork = createLogView(90).getForks().getFirst();
+        assertThat(fork.isAbandoned(90 * SECOND, 0)).isTrue();
+        assertThat(fork.isAbandoned(40 * SECOND, lossEpoch)).isFalse();
+        assertThat(findLogGap(15))
+                .contains(fork.findGap(90 * SECOND, catalog.getCalendar()))
+                .contains(new LogView.Gap(0, 30 * SECOND));
+        assertThat(catalog.getCalendar().toInstant(33 * SECOND)).isEqualTo(Instant.ofEpochSecond(113));
+        assertThat(createLogView(30).findEndMicros(ALL_RANGES)).isEqualTo(70 * SECOND);
+    }
+
+    /** Only the metadata range is recovered, from a survivor that has lagged since second 20. Cluster time continues. */
+    @Test
+    void recoveryFromALaggingSurvivorKeepsEarlierTimesAndRepeatsNoChange() throws Exception {
+        writeBases(10, 12);
+        endRange = 2;
+        writeSegment(2, 10, 100);
+        firstRange = 2;
+        endRange = 3;
+        writeSegment(1, 10, 50);
+        lossEpoch = 5;
+        writeSegment(3, 60, 60, Bound.of(20 * SECOND), Bound.of(60 * SECOND));
+        Catalog catalog = loadCatalog();
+
+        assertThat(ArchiveContents.fromCatalog(catalog, 100 * SECOND).restorable())
+                .containsExactly(createPeriod(12, 50));
+        assertThat(catalog.listGaps(100 * SECOND)).singleElement().matches(gap -> gap.contains(55 * SECOND));
+        assertThat(createLogView(45).getForks().getFirst().findGap(45 * SECOND, catalog.getCalendar()))
+                .isEqualTo(new LogView.Gap(2, 45 * SECOND));
+    }
+
+    /** W331. */
+    @Test
+    void defaultTimeIsRefusedIfSomeRangesEndLongBeforeTheOthers() throws Exception {
+        writeBases(10, 12);
+        writeSegment(1, 10, 15);
+        firstRange = 1;
+        writeSegment(2, 15, 25);
+        assertThat(loadCatalog().resolvePoint(null)).isEqualTo(15 * SECOND);
+
+        writeSegment(2, 25, 45);
+
+        assertThatThrownBy(() -> loadCatalog().resolvePoint(null)).hasMessageContaining("a gap follows");
+    }
+
+    /** U292. */
+    @Test
+    void damagedMergedSegmentHidesNoInput() throws Exception {
+        writeBases(10, 12);
+        for (int second = 10; second < 50; second++) {
+            writeSegment(1, second, second + 1);
+        }
+        new SegmentMerger(archive, directory.resolve("merge"), () -> {}).mergeSegments(1, Long.MAX_VALUE);
+        String key = new SegmentKey(SegmentKey.formatStream(1, 1), 0, SegmentMerger.FAN_IN - 1).toString();
+        CatalogLoader loader = new CatalogLoader(archive);
+        UnreadableObjectException failure = new UnreadableObjectException(key, "a block is damaged");
+        assertThat(loader.excludeObject(failure)).isTrue();
+        assertThat(loader.loadCatalog().getWindows()).containsExactly(createWindow(12, 50));
+        assertThat(loader.excludeObject(failure)).isFalse();
+
+        archive.getStore().put(key, new byte[1]);
+
+        assertRestorable(12, 50);
+        assertThat(loadCatalog().getProblems()).singleElement().asString().contains(key + " is damaged");
+        assertThat(Retention.findMergedSegments(loadCatalog())).isEmpty();
     }
 
     @Test
@@ -489,12 +597,12 @@ class ArchiveTest {
         long sequence = lastSequences.merge(nodeId, 0L, (last, _) -> last + 1);
         String key = new SegmentKey(SegmentKey.formatStream(nodeId, 1), sequence, sequence).toString();
         try (ObjectWriter writer = new ObjectWriter(archive, directory.resolve("object"))) {
-            for (int range = firstRange; range < RANGES.getCount(); range++) {
+            for (int range = firstRange; range < endRange; range++) {
                 byte[] rowKey = createKey(range);
                 List<LogEntry> entries = IntStream.range(fromSecond, toSecond)
                         .mapToObj(second -> new LogEntry(
                                 new Timestamp(second * SECOND, 1, second),
-                                List.of(new Write.Put(rowKey, new byte[] {(byte) second}))))
+                                List.of(new Write.Put(rowKey, new byte[] {(byte) (second + valueOffset)}))))
                         .toList();
                 writer.addExtent(new LogInterval(range, lossEpoch, from, to), ExtentCodec.encodeEntries(entries));
             }
@@ -550,6 +658,12 @@ class ArchiveTest {
 
     private static byte[] createKey(int range) {
         return Keys.allocate(RANGES.getFirstToken(range), 1);
+    }
+
+    private static ArchiveContents.Period createPeriod(int firstSecond, int lastSecond) {
+        return new ArchiveContents.Period(
+                Instant.ofEpochSecond(firstSecond).toString(),
+                Instant.ofEpochSecond(lastSecond).toString());
     }
 
     private static Window createWindow(int firstSecond, int lastSecond) {

@@ -9,7 +9,9 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.rondo.archive.catalog.CatalogLoader;
 import io.rondo.archive.catalog.Retention;
 import io.rondo.archive.format.Archive;
+import io.rondo.archive.format.BaseKey;
 import io.rondo.archive.format.SegmentKey;
+import io.rondo.archive.store.ObjectStore;
 import io.rondo.server.format.Json;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -108,7 +110,33 @@ class ArchiveLogIT {
         assertThat(readStatus().get("restorable")).hasSize(1);
         String cursorOption = "--cursor-file " + directory.resolve("cursor");
         assertHasAllRows(readFeed(cursorOption));
+        checkFeedPassesDamage();
         checkFeedStartsDuringRetention(cursorOption);
+    }
+
+    /** U291. The first byte of an object is in a block that no listing reads. */
+    private void checkFeedPassesDamage() throws IOException {
+        try (Archive archive = Archive.openExisting(getLocation(), "")) {
+            List<ObjectStore.StoredObject> firstBase = archive.getStore()
+                    .list(BaseKey.formatRangePrefix(archive.getRanges().getMetadataRange()))
+                    .subList(0, 1);
+            flipFirstBytes(archive, firstBase);
+            assertHasAllRows(readFeed(""));
+            flipFirstBytes(archive, firstBase);
+
+            List<ObjectStore.StoredObject> segments = archive.getStore().list(SegmentKey.formatNodePrefix(2));
+            flipFirstBytes(archive, segments);
+            assertThat(readFeed("").err()).contains("is damaged", "--from");
+            flipFirstBytes(archive, segments);
+        }
+    }
+
+    private static void flipFirstBytes(Archive archive, List<ObjectStore.StoredObject> objects) throws IOException {
+        for (ObjectStore.StoredObject object : objects) {
+            byte[] contents = archive.getStore().get(object.key());
+            contents[0] ^= 1;
+            archive.getStore().put(object.key(), contents);
+        }
     }
 
     /** X216. Each listing starts with a read of the descriptor. Named pipes hold the feed between its listings of the catalog and of the log. */

@@ -1,9 +1,12 @@
 package io.rondo.feed;
 
+import static java.util.Objects.requireNonNull;
+
 import io.rondo.archive.catalog.CalendarMap;
 import io.rondo.archive.catalog.Catalog;
 import io.rondo.archive.catalog.CatalogLoader;
 import io.rondo.archive.catalog.LogFollower;
+import io.rondo.archive.catalog.LogFork;
 import io.rondo.archive.catalog.LogView;
 import io.rondo.archive.catalog.RestoreHolds;
 import io.rondo.archive.catalog.Window;
@@ -35,10 +38,12 @@ public final class ChangeFeed implements AutoCloseable {
 
     private final FeedOptions options;
     private final Archive archive;
+    private final CatalogLoader loader;
     private final LogFollower follower;
     private final int[] dataRanges;
     private final int[] allRanges;
     private final SchemaLog schemaLog;
+    private final int lossEpoch;
     private LogView log;
     private long cursorMicros;
     /** The time that {@link #readBatch} has waited at a hole since the log last grew. */
@@ -46,7 +51,8 @@ public final class ChangeFeed implements AutoCloseable {
 
     private long spanMicros = MIN_SPAN_AFTER_LISTING_MICROS;
 
-    private ChangeFeed(FeedOptions options, Archive archive, @Nullable Cursor cursor, @Nullable Instant time)
+    private ChangeFeed(
+            FeedOptions options, Archive archive, CatalogLoader loader, @Nullable Cursor cursor, @Nullable Instant time)
             throws IOException, InterruptedException {
         this.options = options;
         this.archive = archive;
@@ -58,7 +64,7 @@ public final class ChangeFeed implements AutoCloseable {
         int metadataRange = archive.getRanges().getMetadataRange();
         allRanges = IntStream.concat(IntStream.of(dataRanges), IntStream.of(metadataRange))
                 .toArray();
-        CatalogLoader loader = new CatalogLoader(archive);
+        this.loader = loader;
         Catalog catalog = loader.loadCatalog();
         if (catalog.listWindows(metadataRange).isEmpty()) {
             throw new IOException(Stream.concat(
@@ -68,9 +74,25 @@ public final class ChangeFeed implements AutoCloseable {
                     .collect(Collectors.joining("; ")));
         }
         OptionalLong timeMicros = time == null ? OptionalLong.empty() : OptionalLong.of(catalog.resolvePoint(time));
-        if (cursor != null && cursor.micros() < timeMicros.orElse(0)) {
-            cursor = null;
+        follower = new LogFollower(archive, loader);
+        follower.listAllSegments();
+        // A view from the end of time has no intervals.
+        LogView listed = follower.createView(Long.MAX_VALUE);
+        if (cursor != null && timeMicros.isPresent()) {
+            long storedMicros = cursor.micros();
+            long lastMicros = findAbandoningFork(listed, storedMicros, cursor.lossEpoch())
+                    .map(fork -> requireNonNull(fork.findGap(storedMicros, listed.getCalendar())
+                                    .resumptionMicros())
+                            - 1)
+                    .orElse(storedMicros);
+            cursor = lastMicros < timeMicros.getAsLong() ? null : cursor;
         }
+        lossEpoch = cursor != null
+                ? cursor.lossEpoch()
+                : listed.getForks().stream()
+                        .mapToInt(LogFork::getLossEpoch)
+                        .max()
+                        .orElse(0);
         if (cursor != null
                 && !(cursor.clusterId().equals(archive.getClusterId())
                         && cursor.shard().equals(options.formatShard()))) {
@@ -82,8 +104,7 @@ public final class ChangeFeed implements AutoCloseable {
                 ? cursor.micros()
                 : timeMicros.orElse(Math.max(
                         cutoffMicros, catalog.findFirstBasePoint(metadataRange).orElseThrow()));
-        follower = new LogFollower(archive, loader);
-        follower.listAllSegments();
+        checkBranch(listed);
         if (cursor == null && time == null && cutoffMicros == 0) {
             cursorMicros = Math.min(
                     cursorMicros,
@@ -92,6 +113,11 @@ public final class ChangeFeed implements AutoCloseable {
         }
         schemaLog = openSchemaLog(catalog);
         log = loadLog();
+        Long metadataResumptionMicros = log.getCoverage(metadataRange).resumptionMicros();
+        if (metadataResumptionMicros != null && metadataResumptionMicros <= cursorMicros) {
+            throw new IOException(
+                    "the archive has no copy of the schema yet that follows its last gap; see 'rondo admin archive status'");
+        }
         schemaLog.skipVersions(cursor == null ? 0 : cursor.schemaVersion(), cursorMicros);
     }
 
@@ -111,7 +137,16 @@ public final class ChangeFeed implements AutoCloseable {
             throws IOException, InterruptedException {
         Archive archive = Archive.openExisting(options.location(), options.keyFile());
         try {
-            return new ChangeFeed(options, archive, cursor, time);
+            CatalogLoader loader = new CatalogLoader(archive);
+            while (true) {
+                try {
+                    return new ChangeFeed(options, archive, loader, cursor, time);
+                } catch (UnreadableObjectException e) {
+                    if (!loader.excludeObject(e)) {
+                        throw e;
+                    }
+                }
+            }
         } catch (IOException | InterruptedException | RuntimeException e) {
             archive.close();
             throw e;
@@ -145,11 +180,9 @@ public final class ChangeFeed implements AutoCloseable {
                 return batch;
             }
         } catch (UnreadableObjectException _) {
-            // A merge may have replaced the segment. Otherwise the read below fails too.
+            // A merge may have replaced the segment.
         }
-        follower.listAllSegments();
-        reloadLog();
-        List<Transaction> batch = readListedLog();
+        List<Transaction> batch = readIntactObjects();
         Optional<LogView.Gap> gap = batch.isEmpty() ? findGap() : Optional.empty();
         if (gap.isPresent()) {
             throw createGapException(gap.get(), log.getCalendar(), log.getProblems());
@@ -157,9 +190,29 @@ public final class ChangeFeed implements AutoCloseable {
         return batch;
     }
 
+    /** Lists the whole log again. A damaged object leaves a gap, unless others have its intervals. */
+    private List<Transaction> readIntactObjects() throws IOException {
+        while (true) {
+            try {
+                follower.listAllSegments();
+                reloadLog();
+                return readListedLog();
+            } catch (UnreadableObjectException e) {
+                if (!loader.excludeObject(e)) {
+                    throw e;
+                }
+            }
+        }
+    }
+
     /** The position after the last batch. It also advances while the tables are idle. */
     public Cursor getCursor() {
-        return new Cursor(archive.getClusterId(), options.formatShard(), cursorMicros, schemaLog.getDeliveredVersion());
+        return new Cursor(
+                archive.getClusterId(),
+                options.formatShard(),
+                cursorMicros,
+                schemaLog.getDeliveredVersion(),
+                lossEpoch);
     }
 
     /** Every change before this time has been delivered. */
@@ -226,9 +279,29 @@ public final class ChangeFeed implements AutoCloseable {
     private LogView loadLog() throws IOException {
         spanMicros = Math.max(spanMicros, MIN_SPAN_AFTER_LISTING_MICROS);
         LogView listed = follower.createView(Math.min(cursorMicros, schemaLog.getEndMicros()));
+        checkBranch(listed);
         schemaLog.readLog(listed);
         schemaLog.skipVersions(0, cursorMicros);
         return listed;
+    }
+
+    private Optional<LogFork> findAbandoningFork(LogView listed, long micros, int readEpoch) {
+        return listed.getForks().stream()
+                .filter(fork -> fork.isAbandoned(micros, readEpoch)
+                        && IntStream.of(allRanges).anyMatch(fork::hasRange))
+                .findFirst();
+    }
+
+    /** Fails if the cluster has gone back behind the cursor, because the changes up to the cursor's cluster time would be skipped. */
+    private void checkBranch(LogView listed) throws FeedGapException {
+        Optional<LogFork> fork = findAbandoningFork(listed, cursorMicros, lossEpoch);
+        if (fork.isPresent()) {
+            throw FeedGapException.create(
+                    fork.get().findGap(cursorMicros, listed.getCalendar()),
+                    fork.get().getCommonEndMicros(),
+                    listed.getCalendar(),
+                    List.of("'recover-range' has discarded changes of that period which precede the cursor"));
+        }
     }
 
     /** The log before the cutoff of retention is of no use, even where parts of it remain. */

@@ -1,7 +1,10 @@
 package io.rondo.archive.catalog;
 
 import java.time.Instant;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,7 +31,7 @@ public record ArchiveContents(
     public record Period(String from, String to) {}
 
     public static ArchiveContents fromCatalog(Catalog catalog, long nowMicros) {
-        List<Period> restorable = toPeriods(catalog, catalog.getWindows());
+        List<Period> restorable = listRestorablePeriods(catalog);
         int rangeCount = catalog.rangeLogs.size();
         return new ArchiveContents(
                 restorable.isEmpty() ? null : restorable.getFirst().from(),
@@ -50,6 +53,15 @@ public record ArchiveContents(
         return latestTime == null
                 ? null
                 : Math.max(0, calendarMicros / 1000 - Instant.parse(latestTime).toEpochMilli()) / 1e3;
+    }
+
+    /** A period of an abandoned branch replaces the part of it that the later branches share. */
+    private static List<Period> listRestorablePeriods(Catalog catalog) {
+        Map<String, Period> periodsByStart = new LinkedHashMap<>();
+        Stream.concat(catalog.abandonedBranches.stream(), Stream.of(catalog))
+                .flatMap(branch -> toPeriods(branch, branch.getWindows()).stream())
+                .forEach(period -> periodsByStart.putIfAbsent(period.from(), period));
+        return List.copyOf(periodsByStart.values());
     }
 
     private static List<Period> toPeriods(Catalog catalog, List<Window> windows) {

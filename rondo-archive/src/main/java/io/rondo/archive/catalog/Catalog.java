@@ -3,6 +3,7 @@ package io.rondo.archive.catalog;
 import io.rondo.archive.format.BaseKey;
 import io.rondo.archive.store.ObjectStore;
 import io.rondo.protocol.ring.Ranges;
+import io.rondo.protocol.txn.LogInterval;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -10,6 +11,7 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -24,7 +26,9 @@ public final class Catalog {
 
     private static final int MAX_NAMED_OBJECTS = 10;
 
+    /** With the intervals of all branches of the log. */
     final List<Segment> segments;
+
     final List<RangeLog> rangeLogs;
     /** Every listed object of the log and the base copies, needed or not. */
     final List<ObjectStore.StoredObject> objects;
@@ -32,6 +36,12 @@ public final class Catalog {
     private final List<String> problems;
     private final CalendarMap calendar;
     private final List<Window> windows;
+    private final long logEndMicros;
+    private final int lossEpoch;
+    private final List<LogFork> forks;
+
+    /** What was restorable before each {@link LogFork}, oldest first. */
+    final List<Catalog> abandonedBranches;
 
     Catalog(
             Ranges ranges,
@@ -40,17 +50,30 @@ public final class Catalog {
             List<ObjectStore.StoredObject> objects,
             List<String> problems) {
         this.segments = segments;
+        LogFork.History history = LogFork.findHistory(segments);
+        forks = history.forks();
+        lossEpoch = segments.stream()
+                .flatMap(segment -> segment.intervals().stream())
+                .mapToInt(LogInterval::lossEpoch)
+                .max()
+                .orElse(0);
+        abandonedBranches = forks.stream()
+                .map(fork -> new Catalog(ranges, fork.selectAbandonedBranch(), bases, objects, problems))
+                .toList();
+        logEndMicros =
+                history.segments().stream().mapToLong(Segment::endMicros).max().orElse(0);
         this.objects = objects;
         this.problems = problems;
         List<List<RangeLog.Piece>> piecesByRange = Stream.<List<RangeLog.Piece>>generate(ArrayList::new)
                 .limit(ranges.getCount())
                 .toList();
-        for (Segment segment : segments) {
+        for (Segment segment : history.segments()) {
             segment.intervals()
                     .forEach(
                             interval -> piecesByRange.get(interval.range()).add(new RangeLog.Piece(interval, segment)));
         }
         Map<Integer, List<Base>> basesByRange = bases.stream()
+                .filter(base -> forks.stream().noneMatch(fork -> fork.isAbandoned(base)))
                 .collect(Collectors.groupingBy(base -> base.interval().range()));
         rangeLogs = IntStream.range(0, ranges.getCount())
                 .mapToObj(range -> new RangeLog(basesByRange.getOrDefault(range, List.of()), piecesByRange.get(range)))
@@ -59,7 +82,7 @@ public final class Catalog {
                 .map(RangeLog::listWindows)
                 .reduce(Window::intersectAll)
                 .orElseThrow();
-        calendar = CalendarMap.fromSegments(segments);
+        calendar = CalendarMap.fromSegments(history.segments());
     }
 
     /** The points to which the whole cluster can be restored, in ascending order. */
@@ -139,12 +162,26 @@ public final class Catalog {
         }
         long pointMicros = calendar.toClusterMicros(time);
         // Each date within a reported window must be restorable, although the offset of the calendar varies.
-        return windows.reversed().stream()
-                .filter(window -> !time.isBefore(calendar.toInstant(window.firstMicros()))
-                        && !time.isAfter(calendar.toInstant(window.lastMicros())))
-                .mapToLong(window -> window.findNearestPoint(pointMicros))
-                .findFirst()
+        return findWindow(time)
+                .map(window -> window.findNearestPoint(pointMicros))
                 .orElse(pointMicros);
+    }
+
+    /** The branch that gives {@code pointMicros} the state which it has in the earlier listing {@code previous}, whether or not that is restorable. */
+    public Catalog selectSameBranch(Catalog previous, long pointMicros) {
+        return IntStream.range(0, forks.size())
+                .filter(index -> forks.get(index).isAbandoned(pointMicros, previous.lossEpoch))
+                .mapToObj(abandonedBranches::get)
+                .findFirst()
+                .orElse(this);
+    }
+
+    /** This catalog, unless only an abandoned branch of the log can restore {@code time}. */
+    public Catalog selectBranch(@Nullable Instant time) {
+        return Stream.concat(Stream.of(this), abandonedBranches.reversed().stream())
+                .filter(branch -> time != null && branch.findWindow(time).isPresent())
+                .findFirst()
+                .orElse(this);
     }
 
     /** Fails with the cause and the nearest restorable time, if the archive lacks something that the range needs */
@@ -158,10 +195,18 @@ public final class Catalog {
                         pointMicros));
     }
 
+    private Optional<Window> findWindow(Instant time) {
+        return windows.reversed().stream()
+                .filter(window -> !time.isBefore(calendar.toInstant(window.firstMicros()))
+                        && !time.isAfter(calendar.toInstant(window.lastMicros())))
+                .findFirst();
+    }
+
     private void checkNoGapFollows(long pointMicros) throws IOException {
-        long logEndMicros =
-                segments.stream().mapToLong(Segment::endMicros).max().orElseThrow();
-        if (listGaps(logEndMicros).stream().anyMatch(gap -> gap.lastMicros() >= pointMicros)) {
+        // A range whose last objects are lost has no later interval that would show a hole.
+        boolean hasEarlyEnd = pointMicros
+                < LogView.findMedian(rangeLogs.stream().mapToLong(RangeLog::findEndMicros)) - GAP_AGE_MICROS;
+        if (hasEarlyEnd || listGaps(logEndMicros).stream().anyMatch(gap -> gap.lastMicros() >= pointMicros)) {
             throw createRefusal(
                     "a gap follows the latest restorable time, although the log continues until "
                             + calendar.toInstant(logEndMicros),
@@ -171,7 +216,7 @@ public final class Catalog {
     }
 
     private static Stream<Window> streamGaps(RangeLog log, Base base, long nowMicros) {
-        return log.listHolesAfter(base).stream().filter(hole -> hole.lastMicros() < nowMicros - GAP_AGE_MICROS);
+        return log.listHolesAfter(base, nowMicros - GAP_AGE_MICROS).stream();
     }
 
     private String describeLack(int range, long pointMicros) {

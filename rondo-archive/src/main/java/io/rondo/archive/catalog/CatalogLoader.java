@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -26,8 +27,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Lists an archive. Objects never change, so it reads the index of each segment once. Thread-safe. */
 public final class CatalogLoader {
+    /** @param segments those of {@code keys} that are readable */
+    private record Selection(List<SegmentKey> keys, List<Segment> segments) {}
+
     private final Archive archive;
     private final Map<String, String> damageByKey = new ConcurrentSkipListMap<>();
+    private final Map<String, String> indexDamageByKey = new ConcurrentSkipListMap<>();
     private Map<String, String> reportsByKey = Map.of();
     private Map<SegmentKey, Segment> segmentsByKey = Map.of();
 
@@ -50,21 +55,41 @@ public final class CatalogLoader {
         archive.checkPresence();
         List<ObjectStore.StoredObject> baseObjects = archive.getStore().list(BaseKey.PREFIX);
         Map<SegmentKey, ObjectStore.StoredObject> logObjects = archive.listSegments(SegmentKey.PREFIX);
-        List<SegmentKey> keys = SegmentKey.selectCurrent(logObjects.keySet());
-        List<Segment> segments = loadSegments(keys, logObjects);
+        Selection selection = selectSegments(logObjects);
         List<ObjectStore.StoredObject> objects = Stream.concat(baseObjects.stream(), logObjects.values().stream())
                 .toList();
-        List<String> problems = listProblems(objects, keys);
+        List<String> problems = listProblems(objects, selection.keys());
         List<Base> bases = assembleBases(baseObjects, problems);
-        return new Catalog(archive.getRanges(), segments, bases, objects, problems);
+        return new Catalog(archive.getRanges(), selection.segments(), bases, objects, problems);
     }
 
     synchronized LogView loadLog(Map<SegmentKey, ObjectStore.StoredObject> objects, long fromMicros)
             throws IOException {
-        List<SegmentKey> keys = SegmentKey.selectCurrent(objects.keySet());
-        List<Segment> segments = loadSegments(keys, objects);
+        Selection selection = selectSegments(objects);
         return new LogView(
-                archive, segments, listProblems(objects.values(), keys), findDefectMicros(keys, segments), fromMicros);
+                archive,
+                selection.segments(),
+                listProblems(objects.values(), selection.keys()),
+                findDefectMicros(selection.keys(), selection.segments()),
+                fromMicros);
+    }
+
+    /** Takes each merged segment in place of its inputs, unless it is damaged and they are still there. */
+    private Selection selectSegments(Map<SegmentKey, ObjectStore.StoredObject> objects) throws IOException {
+        Set<SegmentKey> candidates = new HashSet<>(objects.keySet());
+        while (true) {
+            List<SegmentKey> keys = SegmentKey.selectCurrent(candidates);
+            List<Segment> segments = loadSegments(keys, objects);
+            List<SegmentKey> replaceable = keys.stream()
+                    .filter(key -> segments.size() < keys.size()
+                            && findDamage(key.toString()) != null
+                            && candidates.stream().anyMatch(key::hasInput))
+                    .toList();
+            if (replaceable.isEmpty()) {
+                return new Selection(keys, segments);
+            }
+            replaceable.forEach(candidates::remove);
+        }
     }
 
     /** A cluster time below which every missing or damaged segment ends, or 0 if none is known. */
@@ -90,7 +115,7 @@ public final class CatalogLoader {
     }
 
     private @Nullable String findDamage(String key) {
-        return damageByKey.getOrDefault(key, reportsByKey.get(key));
+        return damageByKey.getOrDefault(key, indexDamageByKey.getOrDefault(key, reportsByKey.get(key)));
     }
 
     private List<String> listProblems(Collection<ObjectStore.StoredObject> objects, List<SegmentKey> keys) {
@@ -105,7 +130,7 @@ public final class CatalogLoader {
     private List<Segment> loadSegments(List<SegmentKey> keys, Map<SegmentKey, ObjectStore.StoredObject> objects)
             throws IOException {
         Map<SegmentKey, Segment> loaded = new HashMap<>(segmentsByKey);
-        loaded.keySet().retainAll(Set.copyOf(keys));
+        loaded.keySet().retainAll(objects.keySet());
         List<SegmentKey> newKeys =
                 keys.stream().filter(key -> !loaded.containsKey(key)).toList();
         ParallelRequests.sendAll(newKeys, key -> tryLoadSegment(key, requireNonNull(objects.get(key)))).stream()
@@ -123,10 +148,10 @@ public final class CatalogLoader {
     private Optional<Segment> tryLoadSegment(SegmentKey key, ObjectStore.StoredObject object) throws IOException {
         try {
             ObjectIndex index = ObjectIndex.read(archive, object);
-            damageByKey.remove(object.key());
+            indexDamageByKey.remove(object.key());
             return Optional.of(Segment.fromIndex(key, object, index));
         } catch (UnreadableObjectException e) {
-            excludeObject(e);
+            indexDamageByKey.put(object.key(), String.valueOf(e.getMessage()));
             return Optional.empty();
         }
     }

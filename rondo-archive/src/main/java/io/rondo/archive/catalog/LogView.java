@@ -19,6 +19,7 @@ import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -60,11 +61,15 @@ public final class LogView {
     private final Map<Integer, List<RangeLog.Piece>> piecesByRange;
     private final List<Coverage> coverages;
     private final List<String> problems;
+    private final List<LogFork> forks;
     private final long defectMicros;
     private final long logEndMicros;
     private final CalendarMap calendar;
 
-    LogView(Archive archive, List<Segment> segments, List<String> problems, long defectMicros, long fromMicros) {
+    LogView(Archive archive, List<Segment> listed, List<String> problems, long defectMicros, long fromMicros) {
+        LogFork.History history = LogFork.findHistory(listed);
+        List<Segment> segments = history.segments();
+        this.forks = history.forks();
         this.archive = archive;
         this.problems = problems;
         this.defectMicros = defectMicros;
@@ -112,13 +117,7 @@ public final class LogView {
                 .sorted(Comparator.comparingLong(Coverage::endMicros))
                 .toList();
         long endMicros = sorted.getFirst().endMicros();
-        // The median ignores a range whose timestamps have run ahead of the clock.
-        long medianMicros = coverages.stream()
-                .mapToLong(Coverage::endMicros)
-                .sorted()
-                .skip(coverages.size() / 2)
-                .findFirst()
-                .orElseThrow();
+        long medianMicros = findMedian(coverages.stream().mapToLong(Coverage::endMicros));
         boolean isBlocked = endMicros < defectMicros || endMicros < medianMicros - Catalog.GAP_AGE_MICROS;
         Gap gap = null;
         long reachedMicros = endMicros;
@@ -134,6 +133,17 @@ public final class LogView {
         return isOverdue
                 ? Optional.of(gap != null ? gap : new Gap(sorted.getFirst().range(), null))
                 : Optional.empty();
+    }
+
+    /** The median of the ends of the ranges ignores one whose timestamps have run ahead of the clock. */
+    static long findMedian(LongStream endsMicros) {
+        long[] sorted = endsMicros.sorted().toArray();
+        return sorted[sorted.length / 2];
+    }
+
+    /** This view has only the current branch of each. */
+    public List<LogFork> getForks() {
+        return forks;
     }
 
     /** The highest cluster time of any interval. */

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** The base copies and the archived intervals of one range. */
 final class RangeLog {
@@ -48,15 +49,15 @@ final class RangeLog {
                 .findFirst();
     }
 
-    /** The times after the start of {@code base} whose outcomes the log lacks, although it has later ones. */
-    List<Window> listHolesAfter(Base base) {
+    /** The times after the start of {@code base} whose outcomes the log lacks, although it has later ones. A hole that an upload could fill counts only if it ends before {@code limitMicros}. */
+    List<Window> listHolesAfter(Base base, long limitMicros) {
         List<Window> holes = new ArrayList<>();
         LogInterval reached = base.interval().withEnd(base.interval().from());
         for (LogInterval run : runs) {
             boolean isLaterLog = run.lossEpoch() > reached.lossEpoch();
             if (isLaterLog || (run.hasSameLog(reached) && run.toMicros() > reached.toMicros())) {
-                if (isLaterLog || run.fromMicros() > reached.toMicros()) {
-                    long endMicros = Timestamp.toClusterMicros(run.fromMicros());
+                long endMicros = isLaterLog ? findRecoveryMicros(run) : run.getFirstClusterMicros();
+                if (isLaterLog || (run.fromMicros() > reached.toMicros() && endMicros < limitMicros)) {
                     holes.add(
                             new Window(Math.min(endMicros, Timestamp.toClusterMicros(reached.toMicros())), endMicros));
                 }
@@ -69,13 +70,29 @@ final class RangeLog {
     /** The cluster time at which the last hole of the log ends, or 0 if it has none. It includes a log that starts too late for the oldest base copy. */
     long findLastHoleEndMicros() {
         boolean hasHole = runs.size() > 1
-                || (!bases.isEmpty() && !listHolesAfter(bases.getFirst()).isEmpty());
+                || (!bases.isEmpty()
+                        && !listHolesAfter(bases.getFirst(), Long.MAX_VALUE).isEmpty());
         return hasHole ? runs.getLast().getFirstClusterMicros() : 0;
     }
 
     /** The cluster time at which the first interval starts, or {@link Long#MAX_VALUE} if there is none. */
     long findStartMicros() {
         return runs.isEmpty() ? Long.MAX_VALUE : runs.getFirst().getFirstClusterMicros();
+    }
+
+    /** The cluster time at which the last interval ends, or 0. */
+    long findEndMicros() {
+        return runs.isEmpty() ? 0 : Timestamp.toClusterMicros(runs.getLast().toMicros());
+    }
+
+    /** The log of a loss epoch starts at the survivor's last watermark, so the recovery precedes only the end of its first interval or base copy. */
+    private long findRecoveryMicros(LogInterval run) {
+        return Stream.concat(
+                        pieces.stream().map(Piece::interval), bases.stream().map(Base::interval))
+                .filter(run::hasSameLog)
+                .mapToLong(interval -> Timestamp.toClusterMicros(interval.toMicros()) - 1)
+                .min()
+                .orElseThrow();
     }
 
     /** Starts at the newest base copy that can restore {@code pointMicros}. */

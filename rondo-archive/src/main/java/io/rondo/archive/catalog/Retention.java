@@ -27,9 +27,7 @@ public final class Retention {
                 .map(ObjectStore.StoredObject::key)
                 .filter(name -> SegmentKey.tryParse(name)
                         .filter(key -> keysByStream.getOrDefault(key.stream(), List.of()).stream()
-                                .anyMatch(merged -> !merged.equals(key)
-                                        && merged.firstSequence() <= key.firstSequence()
-                                        && key.lastSequence() <= merged.lastSequence()))
+                                .anyMatch(merged -> merged.hasInput(key)))
                         .isPresent())
                 .collect(Collectors.toSet());
     }

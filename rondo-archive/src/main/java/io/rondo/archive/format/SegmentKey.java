@@ -57,6 +57,14 @@ public record SegmentKey(String stream, long firstSequence, long lastSequence) {
         return stream.equals(previous.stream) && firstSequence == previous.lastSequence + 1;
     }
 
+    /** Whether this is a merged segment with the contents of {@code other}. */
+    public boolean hasInput(SegmentKey other) {
+        return !equals(other)
+                && stream.equals(other.stream)
+                && firstSequence <= other.firstSequence
+                && other.lastSequence <= lastSequence;
+    }
+
     @Override
     public String toString() {
         return String.format(Locale.ROOT, "%s%s/%012d-%012d", PREFIX, stream, firstSequence, lastSequence);

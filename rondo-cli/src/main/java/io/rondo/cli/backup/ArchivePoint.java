@@ -107,7 +107,7 @@ final class ArchivePoint {
 
     private synchronized void excludeObject(UnreadableObjectException failure) throws IOException {
         if (loader.excludeObject(failure)) {
-            catalog = loader.loadCatalog();
+            catalog = loader.loadCatalog().selectSameBranch(catalog, micros);
         }
     }
 }

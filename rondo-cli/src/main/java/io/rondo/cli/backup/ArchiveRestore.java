@@ -236,16 +236,18 @@ public final class ArchiveRestore implements AutoCloseable {
         Catalog catalog = loader.loadCatalog();
         if (resumed != null) {
             runner.progress().println("Resuming the restore as of " + resumed.time());
-            return new ArchivePoint(archive, loader, catalog, resumed.pointMicros());
+            return new ArchivePoint(
+                    archive, loader, catalog.selectBranch(Instant.parse(resumed.time())), resumed.pointMicros());
         }
         // A time of a few seconds ago is still on its way into the archive.
         for (int attempt = 0;
-                attempt < RECENT_TIME.toSeconds() && time != null && isPending(catalog, time);
+                attempt < RECENT_TIME.toSeconds() && time != null && isPending(catalog.selectBranch(time), time);
                 attempt++) {
             Thread.sleep(Duration.ofSeconds(1));
             catalog = loader.loadCatalog();
         }
-        return new ArchivePoint(archive, loader, catalog, catalog.resolvePoint(time));
+        Catalog branch = catalog.selectBranch(time);
+        return new ArchivePoint(archive, loader, branch, branch.resolvePoint(time));
     }
 
     private static boolean isPending(Catalog catalog, Instant requestedTime) throws IOException {

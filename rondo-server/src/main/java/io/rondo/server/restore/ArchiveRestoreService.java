@@ -41,7 +41,6 @@ public final class ArchiveRestoreService {
 
     private static final int MAX_WRITE_ATTEMPTS = 100;
     private static final Duration DELAY_INCREMENT = Duration.ofMillis(10);
-    private static final int MAX_JOBS = 64;
 
     private final Database database;
     private final StoredValue<Schema> schema;
@@ -51,7 +50,6 @@ public final class ArchiveRestoreService {
     private final ImportService imports;
     private final Cache<UUID, Future<JobResult>> jobsById = Caffeine.newBuilder()
             .expireAfterAccess(JOB_LEASE)
-            .maximumSize(MAX_JOBS)
             .scheduler(Scheduler.systemScheduler())
             .<UUID, Future<JobResult>>evictionListener(
                     (_, job, _) -> requireNonNull(job).cancel(true))

@@ -24,14 +24,28 @@ import io.rondo.server.backup.BackupMetadata;
 import io.rondo.server.backup.DrainRequest;
 import io.rondo.server.backup.RestoreRequest;
 import io.rondo.server.backup.RestoreService;
+import io.rondo.server.backup.TimeShift;
+import io.rondo.server.restore.ArchiveRestoreService;
+import io.rondo.server.restore.JobRequest;
+import io.rondo.server.restore.JobResult;
+import io.rondo.server.restore.RowSelection;
 import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** A restore runs through the first node. The second learns of a schema only by asking for it. */
 class RestoreServiceTest {
@@ -146,6 +160,33 @@ class RestoreServiceTest {
                         .constraints())
                 .singleElement()
                 .matches(Constraint::isValidated);
+    }
+
+    /** U293. The jobs wait for the archive's descriptor, which is a named pipe. */
+    @Test
+    void manyJobsDoNotCancelEachOther(@TempDir Path directory) throws Exception {
+        Path descriptor = directory.resolve("descriptor");
+        assertThat(new ProcessBuilder("mkfifo", descriptor.toString()).start().waitFor())
+                .isZero();
+        TestCluster.TestNode node = cluster.nodes.getFirst();
+        ArchiveRestoreService jobs = new ArchiveRestoreService(node, node.schemaRegister, node, cluster.clock, null);
+        Callable<Object> poll = () -> jobs.awaitJob(new JobRequest(
+                UUID.randomUUID(),
+                "file://" + directory,
+                "",
+                0,
+                List.of(),
+                new RowSelection(Set.of(), 0, List.of()),
+                TimeShift.NONE,
+                JobRequest.Mode.VERIFY,
+                1));
+
+        try (RandomAccessFile _ = new RandomAccessFile(descriptor.toFile(), "rw");
+                ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            for (Future<Object> result : executor.invokeAll(Collections.nCopies(100, poll))) {
+                assertThat(result.get()).isInstanceOf(JobResult.class);
+            }
+        }
     }
 
     @Test
