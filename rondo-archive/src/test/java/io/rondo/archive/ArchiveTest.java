@@ -606,7 +606,7 @@ class ArchiveTest {
                         .toList();
                 writer.addExtent(new LogInterval(range, lossEpoch, from, to), ExtentCodec.encodeEntries(entries));
             }
-            writer.finishObject(key, List.of(new ClockSample(fromSecond * SECOND, calendarOffsetMicros)));
+            writer.finishObject(key, List.of(ClockSample.createTruncated(fromSecond * SECOND, calendarOffsetMicros)));
         }
         archive.uploadFile(key, directory.resolve("object"));
         return key;

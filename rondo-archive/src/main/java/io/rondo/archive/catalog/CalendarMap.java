@@ -20,10 +20,9 @@ public record CalendarMap(List<ClockSample> samples) {
     static CalendarMap fromSegments(List<Segment> segments) {
         return new CalendarMap(ClockSample.selectChanges(
                 segments.stream().collect(Collectors.groupingBy(segment -> segment.key().stream())).values().stream()
-                        .flatMap(
-                                stream -> ClockSample.selectChanges(
-                                        stream.stream().flatMap(segment -> segment.clockSamples().stream()))
-                                        .stream())));
+                        .flatMap(stream -> ClockSample.selectStreamChanges(
+                                stream.stream().flatMap(segment -> segment.clockSamples().stream()))
+                                .stream())));
     }
 
     /**

@@ -16,23 +16,30 @@ public record ClockSample(long clusterMicros, long offsetMicros) {
     /** A node repeats its offset once in each such period, which ends the effect of another node's wrong one. */
     private static final long PERIOD_MICROS = 600_000_000;
 
-    /**
-     * Sorts and truncates the {@code samples} of one stream, and omits those that repeat their predecessor. The result is the same if that was done
-     * to consecutive parts of them before, so merging segments changes no date.
-     */
+    /** With truncated offsets, whether a sample is a change depends only on its predecessor. Release 0.7.0 stored exact ones. */
+    public static ClockSample createTruncated(long clusterMicros, long offsetMicros) {
+        return new ClockSample(clusterMicros, offsetMicros / RESOLUTION_MICROS * RESOLUTION_MICROS);
+    }
+
+    /** Sorts {@code samples}, and omits those that repeat the offset of their predecessor. */
     public static List<ClockSample> selectChanges(Stream<ClockSample> samples) {
+        return selectChanges(samples, Long.MAX_VALUE);
+    }
+
+    /** The same for one stream, with the first sample of each period. Applying it to consecutive parts first, as a merge does, gives the same result. */
+    public static List<ClockSample> selectStreamChanges(Stream<ClockSample> samples) {
+        return selectChanges(samples, PERIOD_MICROS);
+    }
+
+    private static List<ClockSample> selectChanges(Stream<ClockSample> samples, long periodMicros) {
         List<ClockSample> changes = new ArrayList<>();
-        samples.map(sample -> new ClockSample(
-                        sample.clusterMicros, sample.offsetMicros / RESOLUTION_MICROS * RESOLUTION_MICROS))
-                .sorted(ORDER)
-                .forEachOrdered(sample -> {
-                    if (changes.isEmpty()
-                            || sample.offsetMicros != changes.getLast().offsetMicros
-                            || sample.clusterMicros / PERIOD_MICROS
-                                    != changes.getLast().clusterMicros / PERIOD_MICROS) {
-                        changes.add(sample);
-                    }
-                });
+        samples.sorted(ORDER).forEachOrdered(sample -> {
+            if (changes.isEmpty()
+                    || Math.abs(sample.offsetMicros - changes.getLast().offsetMicros) >= RESOLUTION_MICROS
+                    || sample.clusterMicros / periodMicros != changes.getLast().clusterMicros / periodMicros) {
+                changes.add(sample);
+            }
+        });
         return changes;
     }
 }

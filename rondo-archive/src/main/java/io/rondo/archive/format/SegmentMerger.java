@@ -103,7 +103,7 @@ public final class SegmentMerger {
                     pacer.run();
                 }
             }
-            writer.finishObject(key, ClockSample.selectChanges(samples.stream()));
+            writer.finishObject(key, ClockSample.selectStreamChanges(samples.stream()));
             archive.uploadFile(key, temporaryFile);
         } finally {
             Files.deleteIfExists(temporaryFile);

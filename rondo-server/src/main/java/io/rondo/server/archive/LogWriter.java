@@ -110,7 +110,8 @@ final class LogWriter {
         long clusterMicros = clock.getClusterMicros();
         long offsetMicros = clock.getCalendarMicros() - clusterMicros;
         clusterMicros = clock.getClusterMicros();
-        return new ClockSample(clusterMicros, Math.min(offsetMicros, clock.getCalendarMicros() - clusterMicros));
+        return ClockSample.createTruncated(
+                clusterMicros, Math.min(offsetMicros, clock.getCalendarMicros() - clusterMicros));
     }
 
     private void runOnOwners(Collection<LogInterval> intervals, BiConsumer<ArchiveSource, List<LogInterval>> action) {
