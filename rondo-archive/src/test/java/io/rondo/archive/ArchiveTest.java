@@ -244,11 +244,12 @@ class ArchiveTest {
         writeBases(60, 62);
         writeSegment(1, 50, 90);
         writeSegment(3, 32, 32, Bound.of(18 * SECOND), Bound.of(19 * SECOND));
+        // It seals this before it knows the date.
+        writeSegment(2, 30, 30, Bound.of(18 * SECOND), Bound.of(19 * SECOND));
         calendarOffsetMicros = 80 * SECOND;
-        writeSegment(2, 20, 20, Bound.of(18 * SECOND), Bound.of(19 * SECOND));
         lossEpoch = 5;
         valueOffset = 1;
-        writeSegment(2, 30, 31);
+        writeSegment(2, 31, 31, Bound.of(30 * SECOND), Bound.of(31 * SECOND));
         assertThatThrownBy(() -> loadCatalog().resolvePoint(null)).hasMessageContaining("a gap follows");
         assertThat(loadCatalog().findRangesNeedingBase(0, 31 * SECOND).cardinality())
                 .isEqualTo(3);

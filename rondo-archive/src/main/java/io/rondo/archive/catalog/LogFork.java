@@ -87,7 +87,7 @@ public final class LogFork {
      */
     public LogView.Gap findGap(long micros, CalendarMap calendar) {
         long resumptionMicros =
-                calendar.toClusterMicros(createCalendar(abandonedStreams).toInstant(micros));
+                calendar.toClusterMicros(createAbandonedCalendar().toInstant(micros));
         return new LogView.Gap(
                 Collections.min(startsByRange.keySet()), streamStarts().reduce(resumptionMicros, Math::max));
     }
@@ -118,8 +118,18 @@ public final class LogFork {
      */
     private List<Segment> selectCurrentBranch() {
         Set<String> survivorStreams = selectStreams(interval -> interval.lossEpoch() == lossEpoch);
-        ClockSample forkSample = new ClockSample(
-                startMicros - 1, createCalendar(survivorStreams).toCalendarMicros(startMicros) - startMicros);
+        long endCalendarMicros = findAbandonedEndCalendarMicros();
+        // A node that has just booted may not know the date yet.
+        List<ClockSample> survivorSamples = segments.stream()
+                .filter(segment -> survivorStreams.contains(segment.key().stream()))
+                .flatMap(segment -> segment.clockSamples().stream())
+                .sorted(ClockSample.ORDER)
+                .toList();
+        ClockSample firstSample = survivorSamples.stream()
+                .filter(sample -> sample.clusterMicros() + sample.offsetMicros() > endCalendarMicros)
+                .findFirst()
+                .orElse(survivorSamples.getLast());
+        ClockSample forkSample = new ClockSample(startMicros - 1, firstSample.offsetMicros());
         Window beforeFork = new Window(findFirstAbandonedSampleMicros(), startMicros - 1);
         Window afterFork = new Window(startMicros - 1, findAbandonedEndMicros());
         return segments.stream()
@@ -128,7 +138,8 @@ public final class LogFork {
                     boolean isLost = hasAbandonedStream(segment);
                     Stream<ClockSample> samples = segment.clockSamples().stream()
                             .filter(sample -> isLost || !beforeFork.contains(sample.clusterMicros()))
-                            .filter(sample -> isSurvivor || !afterFork.contains(sample.clusterMicros()));
+                            .filter(sample -> (isSurvivor && sample.clusterMicros() >= firstSample.clusterMicros())
+                                    || !afterFork.contains(sample.clusterMicros()));
                     return segment.withContents(
                             segment.intervals().stream()
                                     .map(interval -> isSuperseded(interval) ? cutAtFork(interval) : interval),
@@ -139,7 +150,7 @@ public final class LogFork {
 
     /** The runs of nodes that have begun at a date after the end of the abandoned branch. Only a node that starts can set its cluster time back. */
     private Set<String> findLaterStreams() {
-        long endCalendarMicros = createCalendar(abandonedStreams).toCalendarMicros(findAbandonedEndMicros());
+        long endCalendarMicros = findAbandonedEndCalendarMicros();
         Set<String> streams =
                 segments.stream().map(segment -> segment.key().stream()).collect(Collectors.toCollection(HashSet::new));
         segments.stream()
@@ -160,10 +171,12 @@ public final class LogFork {
                 .orElseThrow();
     }
 
-    private CalendarMap createCalendar(Set<String> streams) {
-        return CalendarMap.fromSegments(segments.stream()
-                .filter(segment -> streams.contains(segment.key().stream()))
-                .toList());
+    private long findAbandonedEndCalendarMicros() {
+        return createAbandonedCalendar().toCalendarMicros(findAbandonedEndMicros());
+    }
+
+    private CalendarMap createAbandonedCalendar() {
+        return CalendarMap.fromSegments(streamAbandonedSegments().toList());
     }
 
     /** The timestamps of a rebased range have an offset. An interval before the rebase may be ahead of the fork, and stays whole. */
