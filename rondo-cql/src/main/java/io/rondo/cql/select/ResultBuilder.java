@@ -52,12 +52,25 @@ final class ResultBuilder {
     private boolean partitionHasRows;
     private int partitionCount;
 
+    /** Whether the page ends by the size of its stored rows too: those so far, and those up to {@link #lastKey}. */
+    private boolean isLimitedByStoredBytes;
+
+    private long storedBytes;
+    private long coveredBytes;
+
     private ResultBuilder() {}
 
     /** An empty page of {@code bound}. */
     static ResultBuilder take(BoundQuery bound) {
         ResultBuilder builder = CACHE.take();
         builder.start(bound);
+        return builder;
+    }
+
+    /** An empty page of {@code bound}, whose filter may keep what it sees of each row. */
+    static ResultBuilder takeForVisitor(BoundQuery bound) {
+        ResultBuilder builder = take(bound);
+        builder.isLimitedByStoredBytes = true;
         return builder;
     }
 
@@ -85,7 +98,8 @@ final class ResultBuilder {
 
     boolean isFull() {
         return (getReturnedCount() >= bound.limit() && !query.mergesPartitions())
-                || (bound.isPaged() && (rows.getRowCount() >= bound.pageSize() || rows.getByteCount() >= PAGE_BYTES));
+                || (bound.isPaged() && (rows.getRowCount() >= bound.pageSize() || rows.getByteCount() >= PAGE_BYTES))
+                || (isLimitedByStoredBytes && coveredBytes >= PAGE_BYTES);
     }
 
     /** Whether no further row of the partition of {@code key} can enter the result. */
@@ -108,6 +122,7 @@ final class ResultBuilder {
                 return false;
             }
         }
+        storedBytes += stored.key().length + stored.value().length;
         ClockGaps gaps = bound.bindings().getClockGaps(timeMicros);
         view.load(stored.key(), stored.value(), source.committedMicros(), gaps);
         if (view.isClusteredRowLive()) {
@@ -159,6 +174,9 @@ final class ResultBuilder {
 
     private void start(BoundQuery newQuery) {
         bound = newQuery;
+        isLimitedByStoredBytes = false;
+        storedBytes = 0;
+        coveredBytes = 0;
         query = newQuery.query();
         view.reset(query.layout());
         PagingState state = newQuery.state();
@@ -235,6 +253,7 @@ final class ResultBuilder {
         int startOffset = rows.getByteCount();
         query.selection().appendRow(bound.bindings(), rows);
         lastKey = coveredKey;
+        coveredBytes = storedBytes;
         lastPartitionCount = ordinalInPartition;
         if (query.mergesPartitions()) {
             sortKeys.add(new SortKey(getSortKey(bound.bindings().getRow()), startOffset, rows.getByteCount()));

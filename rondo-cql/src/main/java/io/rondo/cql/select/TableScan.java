@@ -18,7 +18,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
-/** Shows every row of a table to the node itself, one page at a time. */
+/** Shows every row of a table to the node itself, one page at a time. A page ends after 4 MiB of stored rows. */
 public final class TableScan {
     private static final int MAX_KEY_VALUE_LENGTH = 200;
 
@@ -76,6 +76,6 @@ public final class TableScan {
                 execution.getCaller().getPageSize(),
                 position);
         ScanSource source = new ScanSource(query, tokens, execution, position);
-        new ScanReader(execution, source, ResultBuilder.take(bound)).start(false);
+        new ScanReader(execution, source, ResultBuilder.takeForVisitor(bound)).start(false);
     }
 }
