@@ -122,7 +122,7 @@ public final class RowStoreBenchmark implements StorageHost {
 
     private void readRows(Span span) {
         pendingReadCount++;
-        rows.read(List.of(span), pages -> {
+        rows.read(List.of(span), RowStore.MAX_READ_BYTES, pages -> {
             pendingReadCount--;
             if (pages.getFirst().rows().size() != (span.end() == null ? 1 : 20)) {
                 throw new AssertionError("wrong number of rows: " + pages.getFirst().rows().size());

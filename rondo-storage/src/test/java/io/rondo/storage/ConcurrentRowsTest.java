@@ -3,6 +3,7 @@ package io.rondo.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rondo.protocol.host.Journal;
+import io.rondo.protocol.host.PageSource;
 import io.rondo.protocol.host.RowFile;
 import io.rondo.protocol.host.RowStore;
 import io.rondo.protocol.row.Keys;
@@ -176,7 +177,7 @@ class ConcurrentRowsTest implements StorageHost {
 
         private void checkRead(Span span) {
             pendingCount++;
-            rows.read(List.of(span), pages -> {
+            rows.read(List.of(span), PageSource.MAX_READ_BYTES, pages -> {
                 pendingCount--;
                 Page expected = span.readFrom(expectedRows);
                 assertThat(describeRows(pages.getFirst())).isEqualTo(describeRows(expected));

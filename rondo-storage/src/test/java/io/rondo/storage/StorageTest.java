@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rondo.protocol.host.Journal;
+import io.rondo.protocol.host.PageSource;
 import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Page;
 import io.rondo.protocol.row.Span;
@@ -103,7 +104,8 @@ class StorageTest implements StorageHost {
     private void assertRows(Storage storage, int tokenCount, long expectedValue) throws InterruptedException {
         List<Page> pages = new ArrayList<>();
         for (int token = 0; token < tokenCount; token++) {
-            storage.getRowStore(token % LOOP_COUNT).read(List.of(Span.ofKey(Keys.getTokenStart(token))), pages::addAll);
+            storage.getRowStore(token % LOOP_COUNT)
+                    .read(List.of(Span.ofKey(Keys.getTokenStart(token))), PageSource.MAX_READ_BYTES, pages::addAll);
         }
         runTasksUntil(() -> pages.size() == tokenCount);
         assertThat(pages)

@@ -21,6 +21,7 @@ import io.rondo.protocol.api.SnapshotQuery;
 import io.rondo.protocol.api.Workspace;
 import io.rondo.protocol.execution.EngineEvaluator;
 import io.rondo.protocol.host.Clock;
+import io.rondo.protocol.host.PageSource;
 import io.rondo.protocol.replica.FilteredRead;
 import io.rondo.protocol.ring.ClockGaps;
 import io.rondo.protocol.ring.Ranges;
@@ -431,7 +432,7 @@ public final class CheckedDatabase implements Database, Clock, LocalExpiry.Repli
                             inputFilter,
                             List.of(span),
                             List.of(span.readFrom(rows)),
-                            Long.MAX_VALUE,
+                            PageSource.MAX_READ_BYTES,
                             longRuns::add,
                             pages::addAll)
                     .completePages();

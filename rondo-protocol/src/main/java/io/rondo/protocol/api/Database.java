@@ -11,7 +11,10 @@ public interface Database {
     /** Commits {@code command}, and passes on the result of its execution. */
     void submit(Command command, Callback<byte[]> callback);
 
-    /** Reads {@code spans} atomically. They lie in one token, or there is a single span, which lies in one range. */
+    /**
+     * Reads {@code spans} atomically. They lie in one token, or there is a single span, which lies in one range. The read fails if it exceeds
+     * {@link io.rondo.protocol.host.PageSource#MAX_READ_BYTES}. A {@link BoundedQuery} names a lower budget.
+     */
     void read(List<Span> spans, Callback<ReadResult> callback);
 
     /** A hint, which is false if this node has seen no row or input of megabytes on any of {@code tokens}. */

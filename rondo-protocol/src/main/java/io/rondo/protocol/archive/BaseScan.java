@@ -1,7 +1,6 @@
 package io.rondo.protocol.archive;
 
 import io.rondo.protocol.ring.Ring;
-import io.rondo.protocol.row.Page;
 import io.rondo.protocol.row.Row;
 import io.rondo.protocol.row.Span;
 import io.rondo.protocol.state.RangeState;
@@ -30,6 +29,7 @@ public final class BaseScan {
     private final int copyCount;
     private final int lossEpoch;
     private final long fromMicros;
+    private byte[] lastStartKey;
     private byte[] nextKey;
 
     BaseScan(Ring ring, ReplicaState state, RangeState range, int chunkBytes) {
@@ -41,19 +41,23 @@ public final class BaseScan {
         this.lossEpoch = ring.getLossEpoch(range.getIndex());
         this.fromMicros = range.getComplete().getLowestMicros();
         this.nextKey = ring.getRanges().getStartKey(range.getIndex());
+        this.lastStartKey = nextKey;
+    }
+
+    /** Makes the next {@link #readChunk} replace the last one. */
+    public void rewindChunk() {
+        nextKey = lastStartKey;
     }
 
     /** Call on the engine's loop. The result is null, and the scan has failed, if the replica has lagged, left or found damaged rows. */
     public void readChunk(Consumer<@Nullable Chunk> callback) {
         byte[] endKey = ring.getRanges().getEndKey(range.getIndex());
-        state.readRows(range, List.of(new Span(nextKey, endKey, false, Span.UNLIMITED, chunkBytes)), pages -> {
-            if (pages == null
-                    || range.getCopyCount() != copyCount
-                    || ring.getLossEpoch(range.getIndex()) != lossEpoch) {
+        state.getRows(range).readPage(Span.ofInterval(nextKey, endKey), chunkBytes, page -> {
+            if (page == null || range.getCopyCount() != copyCount || ring.getLossEpoch(range.getIndex()) != lossEpoch) {
                 callback.accept(null);
                 return;
             }
-            Page page = pages.getFirst();
+            lastStartKey = nextKey;
             nextKey = page.getEndKey(endKey);
             long appliedMicros = Math.max(range.getComplete().getHighestMicros(), range.getAppliedBoundMicros());
             long toMicros = Math.max(appliedMicros, state.getCurrentMicros(range));

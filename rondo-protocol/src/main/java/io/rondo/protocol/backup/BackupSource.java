@@ -4,7 +4,6 @@ import io.rondo.protocol.Settings;
 import io.rondo.protocol.ring.Ranges;
 import io.rondo.protocol.ring.Ring;
 import io.rondo.protocol.row.Keys;
-import io.rondo.protocol.row.Page;
 import io.rondo.protocol.row.Span;
 import io.rondo.protocol.row.Write;
 import io.rondo.protocol.runtime.Scheduler;
@@ -191,18 +190,14 @@ public final class BackupSource {
         }
         RangeState range = pin.range();
         Ranges ranges = ring.getRanges();
-        Span span = new Span(
+        Span span = Span.ofInterval(
                 cursor.length == 0 ? Keys.getTokenStart(ranges.getFirstToken(range.getIndex())) : cursor,
-                Keys.getTokenEnd(ranges.getLastToken(range.getIndex())),
-                false,
-                Span.UNLIMITED,
-                settings.chunkBytes());
-        state.readRows(range, List.of(span), pages -> {
-            if (pages == null) {
+                Keys.getTokenEnd(ranges.getLastToken(range.getIndex())));
+        state.getRows(range).readPage(span, settings.chunkBytes(), page -> {
+            if (page == null) {
                 callback.accept(BackupChunk.UNAVAILABLE);
                 return;
             }
-            Page page = pages.getFirst();
             List<Write> rows = page.rows().stream()
                     .<Write>map(row -> new Write.Put(row.key(), row.value()))
                     .toList();

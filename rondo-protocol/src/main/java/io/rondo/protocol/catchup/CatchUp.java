@@ -57,6 +57,7 @@ public final class CatchUp {
     private final StreamingBudget streamingBudget;
     final Watermarks watermarks;
     final LoadMonitor loadMonitor;
+    final ChunkBudget rowBudget;
 
     private final ReplicaState state;
     private final Learner learner;
@@ -102,6 +103,7 @@ public final class CatchUp {
         this.learner = learner;
         this.watermarks = watermarks;
         this.loadMonitor = new LoadMonitor(settings, scheduler, state);
+        this.rowBudget = new ChunkBudget(settings);
         this.deletionSchedule =
                 new DeletionSchedule(DELETION_PAUSE_IN_REQUEST_TIMEOUTS * settings.requestTimeoutMicros());
         this.slowStart = new SlowStart(
@@ -168,7 +170,7 @@ public final class CatchUp {
     }
 
     void abortSession(CopySession session) {
-        session.stop();
+        session.close();
         sessions.remove(session.getId());
         session.copy.nextAttemptMicros = scheduler.getNowMicros()
                 + retransmitter.getDelayMicros(session.getTimeoutMicros(), session.copy.attemptCount);
@@ -179,7 +181,7 @@ public final class CatchUp {
 
     void finishSession(CopySession session, CatchUpChunk lastChunk) {
         RangeState range = session.copy.range;
-        session.stop();
+        session.close();
         sessions.remove(session.getId());
         rowsDueMicrosByKey.merge(getRateKey(session), session.getRowsDueMicros(), Math::max);
         copiesByRange.remove(range.getIndex());

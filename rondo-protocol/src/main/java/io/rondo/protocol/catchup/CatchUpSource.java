@@ -1,16 +1,16 @@
 package io.rondo.protocol.catchup;
 
 import io.rondo.protocol.Settings;
+import io.rondo.protocol.host.PageSource;
 import io.rondo.protocol.host.StreamingBudget;
+import io.rondo.protocol.message.AppliedOutcomes;
 import io.rondo.protocol.message.CatchUpChunk;
 import io.rondo.protocol.message.CatchUpRefusal;
 import io.rondo.protocol.message.CatchUpRequest;
 import io.rondo.protocol.message.CatchUpRequest.RowRequest;
 import io.rondo.protocol.message.RowDigests;
 import io.rondo.protocol.ring.Ring;
-import io.rondo.protocol.row.Page;
 import io.rondo.protocol.row.RowBlocks;
-import io.rondo.protocol.row.Span;
 import io.rondo.protocol.row.Write;
 import io.rondo.protocol.runtime.Address;
 import io.rondo.protocol.runtime.Identity;
@@ -45,7 +45,7 @@ public final class CatchUpSource {
     private record SessionKey(Address receiver, long sessionId) {}
 
     /** Blocks cost the event loop only their copying, so a chunk has this many times as many bytes of them as of rows. */
-    private static final int BLOCK_BYTES_PER_ROW_BYTE = 4;
+    static final int BLOCK_BYTES_PER_ROW_BYTE = 4;
 
     private record Difference(
             List<Write.Put> rows,
@@ -69,6 +69,11 @@ public final class CatchUpSource {
     private final ReplicaState state;
 
     private final LoadMonitor loadMonitor;
+
+    /** Separate, so that a session's outcomes never keep its rows waiting. */
+    private final ChunkBudget outcomeBudget;
+
+    private final ChunkBudget rowBudget;
     private final Map<SessionKey, Session> sessions = new LinkedHashMap<>();
 
     public CatchUpSource(
@@ -90,6 +95,8 @@ public final class CatchUpSource {
         this.state = state;
 
         this.loadMonitor = new LoadMonitor(settings, scheduler, state);
+        this.outcomeBudget = new ChunkBudget(settings);
+        this.rowBudget = new ChunkBudget(settings);
     }
 
     public void onRequest(Address sender, CatchUpRequest request) {
@@ -150,8 +157,16 @@ public final class CatchUpSource {
         /** Its timer is unused, because the receiver repeats its request. */
         final Retransmitter.Retry chunkRetry = retransmitter.createRetry(() -> {});
 
+        /** They cover {@link #lastChunk}, until the next request shows that the receiver has stored it. */
+        final ChunkBudget.Lease outcomeLease = outcomeBudget.createLease();
+
+        final ChunkBudget.Lease rowLease = rowBudget.createLease();
+
         @Nullable
         CatchUpChunk lastChunk;
+
+        /** Whether a budget has kept something out of the chunk that is being read. */
+        boolean isOverBudget;
 
         Scheduler.Timer expiry = Scheduler.Timer.NONE;
         /** Null once the first chunk has taken them. */
@@ -198,6 +213,8 @@ public final class CatchUpSource {
 
         void close() {
             expiry.cancel();
+            outcomeLease.close();
+            rowLease.close();
             range.removeApplyListener(applyListener);
             sessions.remove(key, this);
         }
@@ -219,17 +236,21 @@ public final class CatchUpSource {
                     ? new RowRequest(request.rowRequest().priority(), true, null)
                     : request.rowRequest();
             int unsentCount = unsent.size();
+            outcomeLease.release();
+            rowLease.release();
+            isOverBudget = false;
             updateChunkScale();
             Bound watermark = range.getWatermark();
             Bound complete = range.getComplete();
             int drainedEpoch = range.getDrainedEpoch();
             long[] positions = unsent.subList(0, Math.min(unsentCount, chunkScale * MAX_OUTCOMES_PER_CHUNK))
                     .toLongArray();
-            state.readApplied(range, positions, chunkScale, applied -> {
+            readOutcomes(positions, applied -> {
                 lastSentCount = applied.parts().size();
                 unsent.removeElements(0, applied.parts().size());
                 boolean hasMoreOutcomes = applied.parts().size() < unsentCount;
-                boolean isLast = !rowRequest.needsRows() && !hasMoreOutcomes;
+                // No request follows the last chunk, so it would keep its lease until the session expires.
+                boolean isLast = !rowRequest.needsRows() && !hasMoreOutcomes && !outcomeLease.isHeld();
                 if (isLast) {
                     range.removeApplyListener(applyListener);
                     unsent.clear();
@@ -272,24 +293,50 @@ public final class CatchUpSource {
             lastReadMicros = nowMicros;
         }
 
+        private void readOutcomes(long[] positions, Consumer<AppliedOutcomes> consumer) {
+            if (!outcomeLease.tryStartRead()) {
+                isOverBudget = true;
+                consumer.accept(AppliedOutcomes.NONE);
+                return;
+            }
+            state.readApplied(range, positions, chunkScale, applied -> {
+                isOverBudget = !outcomeLease.tryHold(applied.countBytes(), (long) chunkScale * settings.chunkBytes());
+                consumer.accept(isOverBudget ? AppliedOutcomes.NONE : applied);
+            });
+        }
+
+        /** The receiver answers an incomplete chunk with the same request, so that one is delayed. */
         private void sendChunk(CatchUpChunk chunk) {
+            if (isOverBudget) {
+                isOverBudget = false;
+                scheduler.schedule(settings.minRetryMicros(), () -> sendChunk(chunk));
+                return;
+            }
             lastChunk = chunk;
             chunkRetry.markSent();
             outbox.send(key.receiver(), chunk);
         }
 
         private void readDifference(@Nullable RowDigests digests, Consumer<Difference> consumer) {
-            if (digests == null) {
+            if (digests == null || !rowLease.tryStartRead()) {
+                isOverBudget |= digests != null;
                 consumer.accept(Difference.NONE);
-            } else if (digests.acceptsBlocks() && range.isCurrent()) {
-                readBlocks(digests, consumer);
+                return;
+            }
+            int blockBytes = BLOCK_BYTES_PER_ROW_BYTE * settings.chunkBytes();
+            Consumer<Difference> checkedConsumer = difference -> {
+                boolean isHeld = rowLease.tryHold(difference.countCopiedBytes(), blockBytes);
+                isOverBudget |= !isHeld;
+                consumer.accept(isHeld ? difference : Difference.NONE);
+            };
+            if (digests.acceptsBlocks() && range.isCurrent()) {
+                readBlocks(digests, blockBytes, checkedConsumer);
             } else {
-                compareRows(digests, consumer);
+                compareRows(digests, checkedConsumer);
             }
         }
 
-        private void readBlocks(RowDigests digests, Consumer<Difference> consumer) {
-            int targetBytes = BLOCK_BYTES_PER_ROW_BYTE * settings.chunkBytes();
+        private void readBlocks(RowDigests digests, int targetBytes, Consumer<Difference> consumer) {
             state.readBlocks(range, digests.startKey(), digests.endKey(), targetBytes, blocks -> {
                 if (blocks != null) {
                     consumer.accept(new Difference(List.of(), null, blocks, 0));
@@ -302,14 +349,13 @@ public final class CatchUpSource {
         private void compareRows(RowDigests digests, Consumer<Difference> consumer) {
             // The digests describe a chunk of rows, and the interval may have grown.
             int byteLimit = settings.chunkBytes() * (digests.segments().isEmpty() ? 1 : 2);
-            List<Span> spans =
-                    ComparedRows.createSpans(digests.startKey(), digests.endKey(), digests.tokens(), byteLimit);
-            state.readRows(range, spans, pages -> {
-                if (pages == null) {
+            PageSource source = state.getRows(range);
+            ComparedRows.readPage(source, digests.startKey(), digests.endKey(), digests.tokens(), byteLimit, page -> {
+                // A read of several steps must not span a copy into this replica.
+                if (page == null || !range.isCurrent() || range.getCopyCount() != copyCount) {
                     refuse();
                     return;
                 }
-                Page page = ComparedRows.joinPages(pages);
                 BitSet equalIndexes = Segments.findEqualSegments(page.rows(), digests);
                 List<Write.Put> rows = Segments.excludeSegments(page.rows(), digests, equalIndexes).stream()
                         .map(row -> new Write.Put(row.key(), row.value()))

@@ -41,6 +41,11 @@ final class CopySession {
     private final RowStore rowStore;
     private final StreamingBudget streamingBudget;
     final int sourceNodeId;
+
+    /** Covers the cursor's rows, and as many from the source as the last answer had. */
+    private final ChunkBudget.Lease rowLease;
+
+    private long lastAnswerBytes;
     private CatchUpRequest request;
     private @Nullable RowDigests digests;
     private Scheduler.Timer timer = Scheduler.Timer.NONE;
@@ -80,6 +85,7 @@ final class CopySession {
         this.streamingBudget = streamingBudget;
         this.copy = copy;
         this.sourceNodeId = sourceNodeId;
+        this.rowLease = owner.rowBudget.createLease();
         this.request = copy.prepareSession();
     }
 
@@ -99,16 +105,39 @@ final class CopySession {
         boolean isThrottled = cursor != null && getPriority() != CopyPriority.URGENT;
         long waitMicros = isThrottled ? rowsDueMicros - scheduler.getNowMicros() : 0;
         long pollMicros = hasMoreOutcomes ? 0 : settings.barrierIntervalMicros() / POLLS_PER_BARRIER_INTERVAL;
+        if (rowLease.isHeld() && (cursor == null || waitMicros > 0)) {
+            releaseRows();
+        }
         if (rowStore.isBacklogged()) {
             scheduler.schedule(settings.minRetryMicros(), this::requestNextChunk);
         } else if (waitMicros > pollMicros) {
             scheduler.schedule(pollMicros, () -> sendRequest(null));
         } else if (waitMicros > 0) {
             scheduler.schedule(waitMicros, this::requestNextChunk);
-        } else if (cursor != null && !cursor.isLoaded()) {
+        } else if (cursor == null) {
+            sendRequest(null);
+        } else if (!tryHoldRows(cursor)) {
+            releaseRows();
+            scheduler.schedule(hasMoreOutcomes ? 0 : settings.minRetryMicros(), () -> sendRequest(null));
+        } else if (!cursor.isLoaded()) {
             cursor.loadRows(this::requestNextChunk);
         } else {
-            sendRequest(cursor == null ? null : cursor.createDigests(copy.hasOpenFile()));
+            sendRequest(cursor.createDigests(copy.hasOpenFile()));
+        }
+    }
+
+    private boolean tryHoldRows(RowCursor cursor) {
+        long blockBytes = (long) CatchUpSource.BLOCK_BYTES_PER_ROW_BYTE * settings.chunkBytes();
+        return cursor.isLoaded()
+                ? rowLease.tryHold(cursor.countLoadedBytes() + lastAnswerBytes, blockBytes)
+                : rowLease.tryStartRead();
+    }
+
+    private void releaseRows() {
+        rowLease.release();
+        RowCursor cursor = copy.findUnfinishedCursor();
+        if (cursor != null) {
+            cursor.unloadRows();
         }
     }
 
@@ -128,6 +157,9 @@ final class CopySession {
         if (chunk.chunkIndex() == 0) {
             rowsDueMicros = owner.getRowsDueMicros(this);
         }
+        if (chunk.status().comparison() != null || chunk.status().blocks() != null) {
+            lastAnswerBytes = chunk.countCopiedBytes();
+        }
         reserveRate(chunk, changes);
         keepSourceAlive();
         copy.storeChunk(chunk, changes, () -> {
@@ -146,7 +178,13 @@ final class CopySession {
         }
     }
 
-    void stop() {
+    void close() {
+        stop();
+        releaseRows();
+        rowLease.close();
+    }
+
+    private void stop() {
         timer.cancel();
         isAwaitingChunk = false;
     }

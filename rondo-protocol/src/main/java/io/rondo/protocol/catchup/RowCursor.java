@@ -6,16 +6,13 @@ import io.rondo.protocol.message.CatchUpChunk;
 import io.rondo.protocol.message.RowDigests;
 import io.rondo.protocol.ring.Ring;
 import io.rondo.protocol.row.Keys;
-import io.rondo.protocol.row.Page;
 import io.rondo.protocol.row.Row;
-import io.rondo.protocol.row.Span;
 import io.rondo.protocol.row.Write;
 import io.rondo.protocol.state.RangeState;
 import io.rondo.protocol.state.ReplicaState;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -87,10 +84,8 @@ final class RowCursor {
         long[] tokens = listNextTokens();
         byte[] limitKey =
                 tokens == null || tokens.length < tokensPerChunk ? endKey : Keys.getTokenEnd(tokens[tokens.length - 1]);
-        List<Span> spans = ComparedRows.createSpans(nextKey, limitKey, tokens, settings.chunkBytes());
-        Consumer<@Nullable List<Page>> onRead = pages -> {
-            if (pages != null) {
-                Page page = ComparedRows.joinPages(pages);
+        ComparedRows.readPage(rowStore, nextKey, limitKey, tokens, settings.chunkBytes(), page -> {
+            if (page != null) {
                 loadedRows = page.rows();
                 loadedTokens = tokens;
                 loadedEndKey = page.getEndKey(limitKey);
@@ -99,11 +94,18 @@ final class RowCursor {
                         : Math.min(MAX_TOKENS_PER_CHUNK, tokensPerChunk + 1);
             }
             onFinished.run();
-        };
-        if (spans.isEmpty()) {
-            onRead.accept(List.of());
-        } else {
-            rowStore.read(spans, onRead);
+        });
+    }
+
+    long countLoadedBytes() {
+        return Row.countBytes(loadedRows);
+    }
+
+    /** Frees the loaded rows, if there are any. No digests of them may await an answer. */
+    void unloadRows() {
+        if (!loadedRows.isEmpty()) {
+            loadedRows = List.of();
+            loadedEndKey = nextKey;
         }
     }
 

@@ -153,15 +153,12 @@ public final class RowRepair {
             outbox.send(sender, new RepairRefusal(request.requestId(), damage.toDeletions()));
             return;
         }
-        Consumer<@Nullable List<Page>> reply = pages -> outbox.send(
+        Consumer<@Nullable Page> reply = page -> outbox.send(
                 sender,
-                new RepairReply(
-                        request.requestId(),
-                        pages == null ? null : pages.getFirst(),
-                        FrontierSync.getFrontiers(state, range, request.span())));
+                new RepairReply(request.requestId(), page, FrontierSync.getFrontiers(state, range, request.span())));
         frontierSync.awaitFrontiers(range, request.applied(), isReached -> {
             if (isReached) {
-                state.readRows(range, List.of(request.span()), reply);
+                state.getRows(range).readPage(request.span(), settings.chunkBytes(), reply);
             } else {
                 reply.accept(null);
             }

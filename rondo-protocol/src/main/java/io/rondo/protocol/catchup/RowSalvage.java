@@ -132,7 +132,8 @@ final class RowSalvage {
 
     private void readChunk(RangeState range, byte[] start, byte[] end) {
         rowStore.readIgnoringDamage(
-                new Span(start, end, false, Span.UNLIMITED, settings.chunkBytes()),
+                Span.ofInterval(start, end),
+                settings.chunkBytes(),
                 page -> onChunkRead(range, new Write.DeleteInterval(start, page.getEndKey(end)), page));
     }
 

@@ -8,6 +8,7 @@ import io.rondo.protocol.host.Cancellation;
 import io.rondo.protocol.host.LargeInputLocks;
 import io.rondo.protocol.host.LargeInputLocks.PolledLock;
 import io.rondo.protocol.host.LargeRowTokens;
+import io.rondo.protocol.host.PageSource;
 import io.rondo.protocol.message.CommandRows;
 import io.rondo.protocol.message.PreAccept;
 import io.rondo.protocol.message.ReadEarly;
@@ -325,7 +326,12 @@ public final class RowSource {
             return;
         }
         readRows(
-                request.id(), range, request.token(), request.spans(), Math.min(maxBytes, getMaxSmallBytes()), rows -> {
+                request.id(),
+                range,
+                request.token(),
+                request.spans(),
+                (int) Math.min(maxBytes, getMaxSmallBytes()),
+                rows -> {
                     if (rows == null || !rows.isTooLarge() || (!isOneCommand && maxBytes <= getMaxSmallBytes())) {
                         consumer.accept(rows);
                         return;
@@ -399,11 +405,11 @@ public final class RowSource {
         return !rows.isTooLarge() && Row.countBytes(rows.rows()) <= getMaxSmallBytes();
     }
 
-    private long getMaxSmallBytes() {
+    private int getMaxSmallBytes() {
         return settings.maxInputBytes() / SMALL_INPUT_DIVISOR;
     }
 
-    private long getMaxEarlyBytes(int tokenCount) {
+    private int getMaxEarlyBytes(int tokenCount) {
         return Math.min(getMaxSmallBytes(), getMaxBytesPerToken(tokenCount));
     }
 
@@ -414,7 +420,7 @@ public final class RowSource {
     }
 
     /** The tokens of a transaction are read at the same time, so they share the limit. */
-    private long getMaxBytesPerToken(int tokenCount) {
+    private int getMaxBytesPerToken(int tokenCount) {
         return settings.maxInputBytes() / tokenCount;
     }
 
@@ -424,7 +430,7 @@ public final class RowSource {
             RangeState range,
             long token,
             List<Span> spans,
-            long maxBytes,
+            int maxBytes,
             Consumer<@Nullable TokenRows> consumer) {
         readPages(
                 id,
@@ -436,21 +442,20 @@ public final class RowSource {
     }
 
     private void readPages(
-            TxnId id, RangeState range, List<Span> spans, long maxBytes, Consumer<@Nullable List<Page>> callback) {
+            TxnId id, RangeState range, List<Span> spans, int maxBytes, Consumer<@Nullable List<Page>> callback) {
         state.readRows(range, spans, maxBytes, storedPages -> {
             RowFilter filter = createInputFilter(id);
             if (storedPages == null || !FilteredRead.hasGarbage(filter, storedPages)) {
                 callback.accept(storedPages);
                 return;
             }
-            FilteredRead.Source source =
-                    (chunk, maxChunkBytes, onRead) -> readLater(range, chunk, maxChunkBytes, onRead);
+            PageSource source = (chunk, maxChunkBytes, onRead) -> readLater(range, chunk, maxChunkBytes, onRead);
             new FilteredRead(source, filter, spans, storedPages, maxBytes, garbageRemoval::requestRemoval, callback)
                     .completePages();
         });
     }
 
-    private void readLater(RangeState range, List<Span> spans, long maxBytes, Consumer<@Nullable List<Page>> callback) {
+    private void readLater(RangeState range, List<Span> spans, int maxBytes, Consumer<@Nullable List<Page>> callback) {
         scheduler.defer(() -> state.readRows(range, spans, maxBytes, callback));
     }
 

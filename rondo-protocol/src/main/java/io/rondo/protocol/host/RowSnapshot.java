@@ -8,10 +8,10 @@ import org.jspecify.annotations.Nullable;
 /** The rows of an interval at one instant, which later writes do not change. It holds disk space and memory until it is closed. */
 public interface RowSnapshot {
     /**
-     * Reads {@code span}, which lies in the interval. The callback runs later on the event loop, and gets null if the store has lost
-     * the snapshot.
+     * Like {@link PageSource#readPage}, for a span in the interval. The callback runs later on the event loop, and gets null if the store
+     * has lost the snapshot.
      */
-    void read(Span span, Consumer<@Nullable Page> callback);
+    void readPage(Span span, int targetBytes, Consumer<@Nullable Page> callback);
 
     /** Reads that are in progress may then get null. */
     void close();

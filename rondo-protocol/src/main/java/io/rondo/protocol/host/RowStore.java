@@ -11,27 +11,20 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of one engine's tokens. It has no log of its own: the engine repeats writes when it replays the journal. */
-public interface RowStore {
+public interface RowStore extends PageSource {
     /**
      * Applies {@code writes} atomically and without blocking. Reads see them at once. They must not reach the disk until
      * the journal has synced the record at {@code journalPosition}, which never decreases between calls.
      */
     void write(long journalPosition, List<Write> writes);
 
-    /**
-     * Reads one page for each span, all at one instant between this call and the callback. Never blocks on the disk.
-     * The callback may run before the call returns. It gets null if the read needs a {@linkplain #getDamage damaged} key.
-     */
-    default void read(List<Span> spans, Consumer<@Nullable List<Page>> callback) {
-        read(spans, Long.MAX_VALUE, callback);
-    }
+    /** The pages are of one instant between this call and the callback, which may run before the call returns. Never blocks on the disk. */
+    @Override
+    void read(List<Span> spans, int maxBytes, Consumer<@Nullable List<Page>> callback);
 
-    /** Like {@link #read(List, Consumer)}, but passes no pages, and stops loading, if they would hold more than {@code maxBytes}. */
-    void read(List<Span> spans, long maxBytes, Consumer<@Nullable List<Page>> callback);
-
-    /** Like {@link #read(List, long, Consumer)}, but may skip the disk and pass null after {@code cancellation}. */
+    /** Like {@link #read(List, int, Consumer)}, but may skip the disk and pass null after {@code cancellation}. */
     default void read(
-            List<Span> spans, long maxBytes, Cancellation cancellation, Consumer<@Nullable List<Page>> callback) {
+            List<Span> spans, int maxBytes, Cancellation cancellation, Consumer<@Nullable List<Page>> callback) {
         read(spans, maxBytes, callback);
     }
 
@@ -49,8 +42,8 @@ public interface RowStore {
     /** The part of {@link #getDamage} in which {@link #isDamaged} can know single keys to be intact. */
     KeyIntervals getFilteredDamage();
 
-    /** Reads {@code span} at the instant of the callback. The rows of damaged keys may be absent or outdated. */
-    void readIgnoringDamage(Span span, Consumer<Page> callback);
+    /** Like {@link #readPage}, at the instant of the callback. The rows of damaged keys may be absent or outdated. */
+    void readIgnoringDamage(Span span, int targetBytes, Consumer<Page> callback);
 
     /**
      * Calls {@code onFlushed} later, once the writes up to {@code writePosition} are durable and a replay would skip them.
@@ -79,7 +72,7 @@ public interface RowStore {
     /**
      * Reads about {@code targetBytes} of the rows from {@code start}, at the instant of the callback, for another node's
      * {@link RowFile#appendBlocks}. The result ends after {@code start}, and at most at {@code end}. It is null if only {@link #read} can
-     * supply these rows now.
+     * supply these rows now, as when their stored versions are far larger than {@code targetBytes}.
      */
     default void readBlocks(byte[] start, byte[] end, int targetBytes, Consumer<@Nullable RowBlocks> callback) {
         callback.accept(null);

@@ -2,9 +2,11 @@ package io.rondo.protocol.message;
 
 import io.rondo.protocol.bytes.ByteReader;
 import io.rondo.protocol.bytes.ByteWriter;
+import io.rondo.protocol.row.Write;
 import io.rondo.protocol.txn.TokenOutcome;
 import io.rondo.protocol.txn.TxnId;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -16,6 +18,34 @@ import java.util.Map;
  */
 public record AppliedOutcomes(List<StoreOutcome> unreplicated, List<TokenOutcome> parts) {
     public static final AppliedOutcomes NONE = new AppliedOutcomes(List.of(), List.of());
+
+    /** Takes {@code parts} up to the one whose whole outcome brings those to {@code byteLimit}. A small part can have a large whole. */
+    public static AppliedOutcomes selectPrefix(
+            List<TokenOutcome> parts, Map<TxnId, StoreOutcome> unreplicatedById, int byteLimit) {
+        Map<TxnId, StoreOutcome> wholeById = new LinkedHashMap<>();
+        long byteCount = 0;
+        int partCount = 0;
+        while (partCount < parts.size() && byteCount < byteLimit) {
+            StoreOutcome whole = unreplicatedById.get(parts.get(partCount++).id());
+            if (whole != null && wholeById.put(whole.id(), whole) == null) {
+                byteCount += whole.countBytes();
+            }
+        }
+        return new AppliedOutcomes(List.copyOf(wholeById.values()), List.copyOf(parts.subList(0, partCount)));
+    }
+
+    /** The size of the writes and results. */
+    public long countBytes() {
+        long byteCount =
+                unreplicated.stream().mapToLong(StoreOutcome::countBytes).sum();
+        for (TokenOutcome part : parts) {
+            byteCount += Write.countBytes(part.effect().writes());
+            for (byte[] result : part.results()) {
+                byteCount += result.length;
+            }
+        }
+        return byteCount;
+    }
 
     /** For each part, the message that conveys it. */
     public List<Outcome> toMessages() {

@@ -2,6 +2,7 @@ package io.rondo.protocol.read;
 
 import io.rondo.protocol.api.BoundedQuery;
 import io.rondo.protocol.host.Cancellation;
+import io.rondo.protocol.host.PageSource;
 import io.rondo.protocol.replica.ChunkedRead;
 import io.rondo.protocol.row.Page;
 import io.rondo.protocol.state.RangeState;
@@ -16,6 +17,10 @@ final class BoundedRead implements ChunkedRead.Receiver {
     private final Reader reader;
     private final RangeState replica;
     private final BoundedQuery query;
+
+    /** Below the largest page, so that each span has one. */
+    private final int maxBytes;
+
     private final Cancellation cancellation;
     private final Consumer<@Nullable List<Page>> consumer;
     private final List<Page> chunkPages = new ArrayList<>();
@@ -31,12 +36,13 @@ final class BoundedRead implements ChunkedRead.Receiver {
         this.reader = reader;
         this.replica = replica;
         this.query = query;
+        this.maxBytes = Math.min(query.maxBytes(), PageSource.MAX_PAGE_BYTES - 1);
         this.cancellation = cancellation;
         this.consumer = consumer;
     }
 
     void start() {
-        readAtOnce(query.spans().size(), query.maxBytes());
+        readAtOnce(query.spans().size(), maxBytes);
     }
 
     @Override
@@ -52,7 +58,7 @@ final class BoundedRead implements ChunkedRead.Receiver {
         if (getFrontier().equals(startFrontier)) {
             consumer.accept(pages);
         } else {
-            readAtOnce(pages.size(), 2 * byteCount);
+            readAtOnce(pages.size(), Math.toIntExact(2 * byteCount));
         }
     }
 
@@ -61,8 +67,8 @@ final class BoundedRead implements ChunkedRead.Receiver {
         consumer.accept(null);
     }
 
-    private void readAtOnce(int spanCount, long maxBytes) {
-        reader.state.readRows(replica, query.spans().subList(0, spanCount), maxBytes, cancellation, pages -> {
+    private void readAtOnce(int spanCount, int readBytes) {
+        reader.state.readRows(replica, query.spans().subList(0, spanCount), readBytes, cancellation, pages -> {
             if (pages != null && query.isStrict()) {
                 consumer.accept(pages.stream().mapToLong(Page::byteCount).sum() > maxBytes ? List.of() : pages);
             } else if (pages == null || !pages.isEmpty()) {
@@ -79,10 +85,10 @@ final class BoundedRead implements ChunkedRead.Receiver {
         Cancellation chunkCancellation =
                 () -> cancellation.isCancelled() || !replica.isCurrent() || replica.getCopyCount() != copyCount;
         new ChunkedRead(
-                        (chunk, maxChunkBytes, onRead) -> reader.state.readRows(replica, chunk, maxChunkBytes, onRead),
+                        reader.state.getRows(replica),
                         reader.scheduler,
                         query.spans(),
-                        query.maxBytes(),
+                        maxBytes,
                         chunkCancellation,
                         this)
                 .start();

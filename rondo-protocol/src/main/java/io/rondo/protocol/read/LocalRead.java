@@ -7,6 +7,7 @@ import io.rondo.protocol.api.ReadResult;
 import io.rondo.protocol.api.SizeQuery;
 import io.rondo.protocol.api.SnapshotQuery;
 import io.rondo.protocol.host.Event;
+import io.rondo.protocol.host.PageSource;
 import io.rondo.protocol.message.DelegatedRead;
 import io.rondo.protocol.message.Message;
 import io.rondo.protocol.message.ProbeReply;
@@ -166,6 +167,10 @@ final class LocalRead extends Read {
                 restart();
                 return;
             }
+            if (pages.isEmpty() && BoundedQuery.tryDecode(spans) == null) {
+                fail(Failure.RESULT_MEMORY);
+                return;
+            }
             long appliedMicros = isScan
                     ? replica.getAppliedBoundMicros()
                     : reader.state.getFrontier(replica, probe.firstToken()).micros();
@@ -206,7 +211,7 @@ final class LocalRead extends Read {
         } else if (SizeQuery.isSizeQuery(spans)) {
             measurePages(consumer);
         } else {
-            reader.state.readRows(replica, spans, Long.MAX_VALUE, this, consumer);
+            reader.state.readRows(replica, spans, PageSource.MAX_READ_BYTES, this, consumer);
         }
     }
 
@@ -224,7 +229,7 @@ final class LocalRead extends Read {
         };
         List<Span> measuredSpans = spans.subList(1, spans.size());
         new ChunkedRead(
-                        (chunk, maxBytes, onRead) -> reader.state.readRows(replica, chunk, maxBytes, onRead),
+                        reader.state.getRows(replica),
                         reader.scheduler,
                         measuredSpans,
                         spans.getFirst().byteLimit(),

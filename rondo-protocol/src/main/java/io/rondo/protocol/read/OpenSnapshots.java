@@ -4,6 +4,7 @@ import io.rondo.protocol.api.Callback;
 import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.api.ReadResult;
 import io.rondo.protocol.api.SnapshotQuery;
+import io.rondo.protocol.host.PageSource;
 import io.rondo.protocol.host.RowSnapshot;
 import io.rondo.protocol.row.Page;
 import io.rondo.protocol.row.Span;
@@ -62,25 +63,33 @@ final class OpenSnapshots {
             callback.onSuccess(new ReadResult(List.of(), 0, 0));
         } else {
             scheduleExpiry(entry, IDLE_TIMEOUT_FACTOR * requestTimeoutMicros);
-            readNextSpan(entry.rows, query.spans(), query.maxBytes(), new ArrayList<>(), callback);
+            readNextSpan(
+                    entry.rows,
+                    query.spans(),
+                    Math.min(query.maxBytes(), PageSource.MAX_PAGE_BYTES),
+                    new ArrayList<>(),
+                    callback);
         }
     }
 
     private static void readNextSpan(
             RowSnapshot rows, List<Span> spans, int maxBytes, List<Page> pages, Callback<ReadResult> callback) {
         Span span = spans.get(pages.size());
-        rows.read(new Span(span.start(), span.end(), span.isReversed(), span.rowLimit(), maxBytes), page -> {
-            if (page == null) {
-                callback.onFailure(Failure.TIMEOUT);
-                return;
-            }
-            pages.add(page);
-            if (page.isTruncated() || pages.size() == spans.size()) {
-                callback.onSuccess(new ReadResult(pages, 0, 0));
-            } else {
-                readNextSpan(rows, spans, (int) (maxBytes - page.byteCount()), pages, callback);
-            }
-        });
+        rows.readPage(
+                new Span(span.start(), span.end(), span.isReversed(), span.rowLimit(), Span.UNLIMITED),
+                maxBytes,
+                page -> {
+                    if (page == null) {
+                        callback.onFailure(Failure.TIMEOUT);
+                        return;
+                    }
+                    pages.add(page);
+                    if (page.isTruncated() || pages.size() == spans.size()) {
+                        callback.onSuccess(new ReadResult(pages, 0, 0));
+                    } else {
+                        readNextSpan(rows, spans, (int) (maxBytes - page.byteCount()), pages, callback);
+                    }
+                });
     }
 
     private void scheduleExpiry(Entry entry, long delayMicros) {

@@ -1,6 +1,7 @@
 package io.rondo.protocol.replica;
 
 import io.rondo.protocol.host.Cancellation;
+import io.rondo.protocol.host.PageSource;
 import io.rondo.protocol.row.Page;
 import io.rondo.protocol.row.Span;
 import io.rondo.protocol.runtime.Scheduler;
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 public final class ChunkedRead {
     /** Gets the chunks in order, and then {@link #onEnd} or {@link #onAbort}. */
     public interface Receiver {
+        /** A span has one page, unless the read's limit and the span's rows exceed {@link PageSource#MAX_PAGE_BYTES}. */
         default void onPages(List<Page> pages) {}
 
         /** The time for which the next chunk must wait, after {@code byteCount} bytes. It is asked again afterwards. */
@@ -28,22 +30,26 @@ public final class ChunkedRead {
         void onAbort();
     }
 
-    /** A single span is read whatever its size. */
+    /** The limit for several spans. One span may take all that the read allows. */
     private static final int MAX_CHUNK_BYTES = 1 << 20;
 
     private static final int SCALING_FACTOR = 4;
 
-    private final FilteredRead.Source source;
+    private final PageSource source;
     private final Scheduler scheduler;
     private final List<Span> spans;
     private final long maxBytes;
     private final Cancellation cancellation;
     private final Receiver receiver;
     private int nextIndex;
+
+    /** The unread part of the span at {@link #nextIndex}, if that exceeds the largest page. */
+    private @Nullable Span remainder;
+
     private long byteCount;
 
     public ChunkedRead(
-            FilteredRead.Source source,
+            PageSource source,
             Scheduler scheduler,
             List<Span> spans,
             long maxBytes,
@@ -73,11 +79,33 @@ public final class ChunkedRead {
                 return;
             }
             int spanCount = Math.min(maxSpanCount, spans.size() - nextIndex);
-            source.read(
-                    spans.subList(nextIndex, nextIndex + spanCount),
-                    spanCount == 1 ? Long.MAX_VALUE : MAX_CHUNK_BYTES,
-                    pages -> onChunk(spanCount, pages));
+            if (spanCount == 1) {
+                readSpan(remainder == null ? spans.get(nextIndex) : remainder);
+            } else {
+                source.read(
+                        spans.subList(nextIndex, nextIndex + spanCount),
+                        MAX_CHUNK_BYTES,
+                        pages -> onChunk(spanCount, pages));
+            }
         }
+    }
+
+    private void readSpan(Span span) {
+        int targetBytes = (int) Math.min(maxBytes, PageSource.MAX_PAGE_BYTES - 1) + 1;
+        source.readPage(span, targetBytes, page -> {
+            remainder = page == null ? null : findRemainder(span, page);
+            onChunk(1, page == null ? null : List.of(page));
+        });
+    }
+
+    /** Null unless {@code page} has ended before a limit of {@code span}. */
+    private static @Nullable Span findRemainder(Span span, Page page) {
+        Span rest = span.findRemainder(page);
+        int rowLimit = span.rowLimit() - page.rows().size();
+        long byteLimit = span.byteLimit() - page.byteCount();
+        return rest == null || rowLimit <= 0 || byteLimit <= 0
+                ? null
+                : new Span(rest.start(), rest.end(), rest.isReversed(), rowLimit, (int) byteLimit);
     }
 
     private void onChunk(int spanCount, @Nullable List<Page> pages) {
@@ -87,10 +115,10 @@ public final class ChunkedRead {
             scheduler.defer(() -> readChunk(Math.ceilDiv(spanCount, SCALING_FACTOR)));
         } else {
             long chunkBytes = pages.stream().mapToLong(Page::byteCount).sum();
-            nextIndex += spanCount;
+            nextIndex += remainder == null ? spanCount : 0;
             byteCount += chunkBytes;
             receiver.onPages(pages);
-            boolean isSmall = chunkBytes <= MAX_CHUNK_BYTES / SCALING_FACTOR;
+            boolean isSmall = remainder == null && chunkBytes <= MAX_CHUNK_BYTES / SCALING_FACTOR;
             scheduler.defer(() -> readChunk(isSmall ? spanCount * SCALING_FACTOR : spanCount));
         }
     }

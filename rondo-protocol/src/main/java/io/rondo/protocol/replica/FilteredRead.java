@@ -1,5 +1,6 @@
 package io.rondo.protocol.replica;
 
+import io.rondo.protocol.host.PageSource;
 import io.rondo.protocol.row.Page;
 import io.rondo.protocol.row.Row;
 import io.rondo.protocol.row.RowFilter;
@@ -21,13 +22,7 @@ public final class FilteredRead {
     /** Skipping fewer rows takes less time than a transaction. */
     private static final int MIN_LONG_RUN_ROWS = 2048;
 
-    /** Reads stored rows, with the contract of {@link io.rondo.protocol.host.RowStore#read(List, long, Consumer)}. */
-    @FunctionalInterface
-    public interface Source {
-        void read(List<Span> spans, long maxBytes, Consumer<@Nullable List<Page>> callback);
-    }
-
-    private final Source source;
+    private final PageSource source;
     private final RowFilter filter;
     private final List<Span> spans;
     private final List<Page> storedPages;
@@ -47,14 +42,14 @@ public final class FilteredRead {
      * @param source must not call back at once
      * @param storedPages the result of reading {@code spans}
      * @param longRunListener gets a span that starts with a long run of garbage, and is limited to one row
-     * @param callback as that of {@link Source#read}
+     * @param callback as that of {@link PageSource#read}
      */
     public FilteredRead(
-            Source source,
+            PageSource source,
             RowFilter filter,
             List<Span> spans,
             List<Page> storedPages,
-            long maxBytes,
+            int maxBytes,
             Consumer<Span> longRunListener,
             Consumer<@Nullable List<Page>> callback) {
         this.source = source;
@@ -88,12 +83,12 @@ public final class FilteredRead {
 
     private void readChunk(Span remainder, int chunkBytes) {
         Span chunk = new Span(remainder.start(), remainder.end(), remainder.isReversed(), Span.UNLIMITED, chunkBytes);
-        source.read(List.of(chunk), Long.MAX_VALUE, chunkPages -> {
-            if (chunkPages == null) {
+        source.readPage(chunk, chunkBytes, chunkPage -> {
+            if (chunkPage == null) {
                 callback.accept(null);
                 return;
             }
-            Span nextRemainder = addStoredPage(chunk, chunkPages.getFirst());
+            Span nextRemainder = addStoredPage(chunk, chunkPage);
             if (nextRemainder == null) {
                 completePages();
             } else {

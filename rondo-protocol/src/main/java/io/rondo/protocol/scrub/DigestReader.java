@@ -45,15 +45,17 @@ final class DigestReader {
     }
 
     /** The result ends where the read did. It is null if the rows are damaged or not current. {@code filters} is called at the instant of the read. */
-    void readDigests(RangeState range, Span span, Supplier<RowFilter> filters, Consumer<@Nullable Scrub> consumer) {
+    void readDigests(
+            RangeState range,
+            Span span,
+            int targetBytes,
+            Supplier<RowFilter> filters,
+            Consumer<@Nullable Scrub> consumer) {
         PendingRead read = new PendingRead();
         pendingReads.add(read);
-        state.readRows(range, List.of(span), pages -> {
+        state.getRows(range).readPage(span, targetBytes, page -> {
             pendingReads.remove(read);
-            consumer.accept(
-                    pages == null
-                            ? null
-                            : createDigests(range, span, pages.getFirst(), filters.get(), read.writtenTokens));
+            consumer.accept(page == null ? null : createDigests(range, span, page, filters.get(), read.writtenTokens));
         });
     }
 

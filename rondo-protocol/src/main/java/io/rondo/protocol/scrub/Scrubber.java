@@ -150,8 +150,8 @@ public final class Scrubber {
             return;
         }
         // Rows beyond this limit are not compared here, but when this replica scrubs the range.
-        Span span = new Span(theirs.startKey(), theirs.endKey(), false, Span.UNLIMITED, 2 * settings.chunkBytes());
-        reader.readDigests(range, span, () -> filter, ours -> {
+        Span span = Span.ofInterval(theirs.startKey(), theirs.endKey());
+        reader.readDigests(range, span, 2 * settings.chunkBytes(), () -> filter, ours -> {
             if (ours == null || !Arrays.equals(ours.endKey(), theirs.endKey())) {
                 return;
             }
@@ -216,7 +216,8 @@ public final class Scrubber {
         isReading = true;
         reader.readDigests(
                 range,
-                new Span(startKey, endKey, false, Span.UNLIMITED, settings.chunkBytes()),
+                Span.ofInterval(startKey, endKey),
+                settings.chunkBytes(),
                 () -> chooseChunkFilter(range),
                 digests -> {
                     isReading = false;

@@ -7,6 +7,7 @@ import io.rondo.protocol.host.Cancellation;
 import io.rondo.protocol.host.Clock;
 import io.rondo.protocol.host.Journal;
 import io.rondo.protocol.host.Observer;
+import io.rondo.protocol.host.PageSource;
 import io.rondo.protocol.host.RowSnapshot;
 import io.rondo.protocol.host.RowStore;
 import io.rondo.protocol.message.AppliedOutcomes;
@@ -275,16 +276,26 @@ public final class ReplicaState {
         rowStore.onReadDelegated(token);
     }
 
-    /** Reads rows of {@code range}. The result is null unless they are undamaged and the replica was current throughout. */
-    public void readRows(RangeState range, List<Span> spans, Consumer<@Nullable List<Page>> callback) {
-        readRows(range, spans, Long.MAX_VALUE, callback);
+    /** The rows of {@code range}, as {@link #readRows(RangeState, List, int, Consumer)} reads them. */
+    public PageSource getRows(RangeState range) {
+        return (List<Span> spans, int maxBytes, Consumer<@Nullable List<Page>> callback) ->
+                readRows(range, spans, maxBytes, callback);
     }
 
-    /** The same, but may pass no pages above {@code maxBytes}, and null after {@code cancellation}. */
+    /** See {@link PageSource#read}. The result is null unless the rows are undamaged and the replica was current throughout. */
+    public void readRows(RangeState range, List<Span> spans, int maxBytes, Consumer<@Nullable List<Page>> callback) {
+        if (!range.isCurrent() || spans.isEmpty()) {
+            callback.accept(range.isCurrent() ? List.of() : null);
+            return;
+        }
+        rowStore.read(spans, maxBytes, discardIfOutdated(range, callback));
+    }
+
+    /** The same, but may pass null after {@code cancellation}. */
     public void readRows(
             RangeState range,
             List<Span> spans,
-            long maxBytes,
+            int maxBytes,
             Cancellation cancellation,
             Consumer<@Nullable List<Page>> callback) {
         if (range.isCurrent()) {
@@ -292,15 +303,6 @@ public final class ReplicaState {
         } else {
             callback.accept(null);
         }
-    }
-
-    /** The same, but may pass no pages if the rows hold more than {@code maxBytes}. */
-    public void readRows(RangeState range, List<Span> spans, long maxBytes, Consumer<@Nullable List<Page>> callback) {
-        if (!range.isCurrent() || spans.isEmpty()) {
-            callback.accept(range.isCurrent() ? List.of() : null);
-            return;
-        }
-        rowStore.read(spans, maxBytes, discardIfOutdated(range, callback));
     }
 
     /** See {@link RowStore#readBlocks}. {@code range} is current, and the result is null unless it stays so. */
@@ -327,15 +329,12 @@ public final class ReplicaState {
                 unreplicatedById.put(whole.id(), whole);
             }
         }
-        readParts(positions, chunkCount * settings.chunkBytes(), () -> {}, parts -> {
-            List<StoreOutcome> unreplicated = parts.stream()
-                    .map(TokenOutcome::id)
-                    .distinct()
-                    .filter(unreplicatedById::containsKey)
-                    .map(unreplicatedById::get)
-                    .toList();
-            callback.accept(new AppliedOutcomes(unreplicated, parts));
-        });
+        int byteLimit = chunkCount * settings.chunkBytes();
+        readParts(
+                positions,
+                byteLimit,
+                () -> {},
+                parts -> callback.accept(AppliedOutcomes.selectPrefix(parts, unreplicatedById, byteLimit)));
     }
 
     /** Reads applied parts from the journal: those at a prefix of {@code positions} that fits one message. */

@@ -3,6 +3,7 @@ package io.rondo.protocol.replica;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rondo.protocol.host.PageSource;
 import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Page;
 import io.rondo.protocol.row.RowFilter;
@@ -70,7 +71,7 @@ final class FilteredReadTest {
                         FILTER,
                         spans,
                         spans.stream().map(span -> span.readFrom(storedRows)).toList(),
-                        Long.MAX_VALUE,
+                        PageSource.MAX_READ_BYTES,
                         longRunListener,
                         result -> pages.addAll(requireNonNull(result)))
                 .completePages();

@@ -25,6 +25,7 @@ import io.rondo.server.archive.ArchiveService;
 import io.rondo.server.backup.BackupMetadata;
 import io.rondo.server.backup.BackupService;
 import io.rondo.server.backup.BlockingCalls;
+import io.rondo.server.backup.ChunkMemory;
 import io.rondo.server.backup.DrainRequest;
 import io.rondo.server.backup.HoldRequest;
 import io.rondo.server.backup.LeaseRequest;
@@ -78,6 +79,7 @@ public final class AdminApi {
     private final AdministeredNode localNode;
     private final NodeMetrics metrics;
     private final FaultInjector faults;
+    private final ChunkMemory backupMemory = new ChunkMemory();
 
     public AdminApi(
             Membership membership,
@@ -150,7 +152,7 @@ public final class AdminApi {
             case "GET /admin/backup/planned-ring" -> reportIfMember(membership.getState(), RingStatus::fromPlan);
             case "GET /admin/backup/metadata" -> runBackupOperation(BackupService::readMetadata);
             case "POST /admin/backup/chunk" ->
-                runBackupOperation(service -> service.readChunk(parseBody(body, BackupRequest.class)));
+                runBackupOperation(service -> service.readChunk(parseBody(body, BackupRequest.class), backupMemory));
             case "POST /admin/backup/hold" -> runBackupOperation(service -> service.startHold(HoldRequest.parse(body)));
             case "POST /admin/backup/resume" ->
                 runBackupOperation(service -> service.endHold(parseBody(body, ResumeRequest.class)));
@@ -343,9 +345,11 @@ public final class AdminApi {
             return toAnswer(AdminResult.refuse("the node is starting, or is not a member of a cluster"));
         }
         Object answer = operation.run(service.get());
-        return answer instanceof AdminResult result
-                ? toAnswer(result)
-                : HttpAnswer.ofJson(HttpResponseStatus.OK, answer);
+        return switch (answer) {
+            case AdminResult result -> toAnswer(result);
+            case ChunkMemory.Lease<?> lease -> HttpAnswer.ofChunk(lease);
+            default -> HttpAnswer.ofJson(HttpResponseStatus.OK, answer);
+        };
     }
 
     private HttpAnswer reloadFaults() throws IOException {

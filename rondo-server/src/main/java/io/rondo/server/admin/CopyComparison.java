@@ -66,10 +66,11 @@ public final class CopyComparison {
 
     private Page readPage(Interval interval) throws IOException {
         int range = getRange(interval);
-        Span span = new Span(interval.startKey, interval.endKey, false, PAGE_ROW_COUNT, PAGE_BYTES);
+        Span span = new Span(interval.startKey, interval.endKey, false, PAGE_ROW_COUNT, Span.UNLIMITED);
         int loopIndex = engines.getLoopIndex(ranges.getFirstToken(range));
         CompletableFuture<Page> page = new CompletableFuture<>();
-        engines.runOnLoop(loopIndex, _ -> storage.getRowStore(loopIndex).readIgnoringDamage(span, page::complete));
+        engines.runOnLoop(
+                loopIndex, _ -> storage.getRowStore(loopIndex).readIgnoringDamage(span, PAGE_BYTES, page::complete));
         return awaitResult(page);
     }
 

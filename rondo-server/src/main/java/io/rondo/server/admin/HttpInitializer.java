@@ -170,7 +170,10 @@ public final class HttpInitializer extends ChannelInitializer<Channel> {
             response.headers().set(HttpHeaderNames.CONTENT_TYPE, answer.contentType());
             HttpUtil.setContentLength(response, response.content().readableBytes());
             HttpUtil.setKeepAlive(response, answer.status().equals(HttpResponseStatus.OK));
-            ChannelPromise written = channel.newPromise().addListener(_ -> isAnswering = false);
+            ChannelPromise written = channel.newPromise().addListener(_ -> {
+                isAnswering = false;
+                answer.onSent().run();
+            });
             var _ = channel.writeAndFlush(response, written);
         }
 

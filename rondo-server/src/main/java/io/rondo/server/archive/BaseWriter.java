@@ -12,7 +12,9 @@ import io.rondo.protocol.archive.BaseScan;
 import io.rondo.protocol.host.Throttle;
 import io.rondo.protocol.message.CopyPriority;
 import io.rondo.protocol.row.Row;
+import io.rondo.protocol.txn.LogInterval;
 import io.rondo.server.backup.BlockingCalls;
+import io.rondo.server.backup.ChunkMemory;
 import io.rondo.server.loop.EventLoop;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -48,6 +50,9 @@ final class BaseWriter {
 
     private static final int TARGET_PART_BYTES = 128 << 20;
 
+    private record WrittenChunk(LogInterval interval, boolean isLast, int byteCount) {}
+
+    private final ChunkMemory memory = new ChunkMemory();
     private final ArchiveContext context;
     private final Throttle throttle;
     /** By range, the cluster time at which this node has finished a base copy. An earlier survey could not list it. */
@@ -119,13 +124,12 @@ final class BaseWriter {
         long byteCount = 0;
         for (int partIndex = 0; ; partIndex++) {
             try (ObjectWriter writer = new ObjectWriter(archive, file)) {
-                BaseScan.Chunk chunk;
+                WrittenChunk chunk;
                 do {
-                    chunk = readChunk(range, scan);
-                    int chunkBytes = addRows(writer, chunk, chunk.isLast() ? extraRows : List.of());
-                    byteCount += chunkBytes;
+                    chunk = copyChunk(range, scan, writer, extraRows);
+                    byteCount += chunk.byteCount();
                     Thread.sleep(Duration.of(
-                            throttle.reserve(chunkBytes, CopyPriority.MOVE, EventLoop.getMonotonicMicros()),
+                            throttle.reserve(chunk.byteCount(), CopyPriority.MOVE, EventLoop.getMonotonicMicros()),
                             ChronoUnit.MICROS));
                 } while (!chunk.isLast() && writer.getByteCount() < TARGET_PART_BYTES);
                 String key = new BaseKey(chunk.interval(), scanId, partIndex, chunk.isLast()).toString();
@@ -135,6 +139,20 @@ final class BaseWriter {
                     return byteCount;
                 }
             }
+        }
+    }
+
+    /** {@code extraRows} follow those of the last chunk. */
+    private WrittenChunk copyChunk(int range, BaseScan scan, ObjectWriter writer, List<Row> extraRows)
+            throws IOException {
+        ChunkMemory.Lease<BaseScan.Chunk> lease =
+                memory.readChunk(isRepeat -> readChunk(range, scan, isRepeat), chunk -> Row.countBytes(chunk.rows()));
+        try {
+            BaseScan.Chunk chunk = lease.chunk();
+            int byteCount = addRows(writer, chunk, chunk.isLast() ? extraRows : List.of());
+            return new WrittenChunk(chunk.interval(), chunk.isLast(), byteCount);
+        } finally {
+            lease.releaser().run();
         }
     }
 
@@ -160,9 +178,13 @@ final class BaseWriter {
         return byteCount.get();
     }
 
-    private BaseScan.Chunk readChunk(int range, BaseScan scan) throws IOException {
-        return this.<Optional<BaseScan.Chunk>>askOwner(
-                        range, (_, result) -> scan.readChunk(chunk -> result.accept(Optional.ofNullable(chunk))))
+    private BaseScan.Chunk readChunk(int range, BaseScan scan, boolean isRepeat) throws IOException {
+        return this.<Optional<BaseScan.Chunk>>askOwner(range, (_, result) -> {
+                    if (isRepeat) {
+                        scan.rewindChunk();
+                    }
+                    scan.readChunk(chunk -> result.accept(Optional.ofNullable(chunk)));
+                })
                 .orElseThrow(() -> new IOException("the scan of range " + range
                         + " will be repeated, because this replica lags, has left, or has damaged rows"));
     }

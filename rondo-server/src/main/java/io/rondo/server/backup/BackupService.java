@@ -57,8 +57,12 @@ public final class BackupService {
                 clock.getGaps());
     }
 
-    public BackupChunk readChunk(BackupRequest request) throws IOException {
+    public ChunkMemory.Lease<BackupChunk> readChunk(BackupRequest request, ChunkMemory memory) throws IOException {
         checkRange(ranges, request.range());
+        return memory.readChunk(_ -> askEngine(request), chunk -> chunk.writes().length);
+    }
+
+    private BackupChunk askEngine(BackupRequest request) throws IOException {
         CompletableFuture<BackupChunk> chunk = new CompletableFuture<>();
         engines.runOnOwner(request.range(), engine -> engine.getBackupSource().readChunk(request, chunk::complete));
         return awaitResult(chunk);

@@ -225,7 +225,7 @@ final class BenchmarkNode implements Network, Journal, RowStore {
     }
 
     @Override
-    public void read(List<Span> spans, long maxBytes, Consumer<@Nullable List<Page>> callback) {
+    public void read(List<Span> spans, int maxBytes, Consumer<@Nullable List<Page>> callback) {
         byte[] key = spans.getFirst().start();
         byte[] value = PlayerCommand.encodeVersion(versions[PlayerCommand.getPlayer(key)]);
         callback.accept(List.of(new Page(List.of(new Row(key, value)), false)));
@@ -260,8 +260,8 @@ final class BenchmarkNode implements Network, Journal, RowStore {
     }
 
     @Override
-    public void readIgnoringDamage(Span span, Consumer<Page> callback) {
-        read(List.of(span), pages -> callback.accept(requireNonNull(pages).getFirst()));
+    public void readIgnoringDamage(Span span, int targetBytes, Consumer<Page> callback) {
+        readPage(span, targetBytes, page -> callback.accept(requireNonNull(page)));
     }
 
     @Override

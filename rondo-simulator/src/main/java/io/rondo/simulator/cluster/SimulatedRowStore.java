@@ -1,6 +1,7 @@
 package io.rondo.simulator.cluster;
 
 import io.rondo.protocol.api.DiskPressure;
+import io.rondo.protocol.host.PageSource;
 import io.rondo.protocol.host.RowFile;
 import io.rondo.protocol.host.RowSnapshot;
 import io.rondo.protocol.host.RowStore;
@@ -42,7 +43,7 @@ final class SimulatedRowStore implements RowStore {
     }
 
     @Override
-    public void read(List<Span> spans, long maxBytes, Consumer<@Nullable List<Page>> callback) {
+    public void read(List<Span> spans, int maxBytes, Consumer<@Nullable List<Page>> callback) {
         if (!environment.random().nextChance(environment.parameters().delayedReadShare())) {
             callback.accept(readPages(spans, maxBytes));
             return;
@@ -58,7 +59,7 @@ final class SimulatedRowStore implements RowStore {
     public void readBlocks(byte[] start, byte[] end, int targetBytes, Consumer<@Nullable RowBlocks> callback) {
         runLater(() -> {
             List<Page> pages =
-                    readPages(List.of(new Span(start, end, false, Span.UNLIMITED, targetBytes)), Long.MAX_VALUE);
+                    readPages(List.of(new Span(start, end, false, Span.UNLIMITED, targetBytes)), MAX_READ_BYTES);
             double missShare = environment.parameters().delayedReadShare();
             if (pages == null || (missShare > 0 && environment.random().nextChance(missShare / 4))) {
                 callback.accept(null);
@@ -93,8 +94,8 @@ final class SimulatedRowStore implements RowStore {
     }
 
     @Override
-    public void readIgnoringDamage(Span span, Consumer<Page> callback) {
-        runLater(() -> callback.accept(span.readFrom(table.getRows())));
+    public void readIgnoringDamage(Span span, int targetBytes, Consumer<Page> callback) {
+        runLater(() -> callback.accept(PageSource.limitSpan(span, targetBytes).readFrom(table.getRows())));
     }
 
     void exportRows(int rangeIndex, List<Row> rows, Consumer<Boolean> callback) {
@@ -120,8 +121,9 @@ final class SimulatedRowStore implements RowStore {
         NavigableMap<byte[], byte[]> rows = new TreeMap<>(interval.selectFrom(table.getRows()));
         return new RowSnapshot() {
             @Override
-            public void read(Span span, Consumer<@Nullable Page> callback) {
-                runLater(() -> callback.accept(span.readFrom(rows)));
+            public void readPage(Span span, int targetBytes, Consumer<@Nullable Page> callback) {
+                runLater(() ->
+                        callback.accept(PageSource.limitSpan(span, targetBytes).readFrom(rows)));
             }
 
             @Override
@@ -182,7 +184,7 @@ final class SimulatedRowStore implements RowStore {
         return !process.getMachine().hasDiskMargin();
     }
 
-    private @Nullable List<Page> readPages(List<Span> spans, long maxBytes) {
+    private @Nullable List<Page> readPages(List<Span> spans, int maxBytes) {
         if (spans.stream().anyMatch(table::isDamaged)) {
             return null;
         }

@@ -177,7 +177,8 @@ class CopyCrashScenarioTest {
     private void assertRowsEqualSource(long token, String description) {
         Span span = TestRows.getTokenSpan(token);
         List<Page> pages = new ArrayList<>();
-        scenario.getLoop(4).execute(_ -> getRowStore().getStore().getRowStore(0).readIgnoringDamage(span, pages::add));
+        scenario.getLoop(4)
+                .execute(_ -> getRowStore().getStore().getRowStore(0).readIgnoringDamage(span, 1 << 20, pages::add));
         scenario.runUntil(() -> !pages.isEmpty());
         assertThat(describeRows(pages.getFirst()))
                 .as("rows of token %s after %s", token, description)

@@ -1,5 +1,6 @@
 package io.rondo.storage.index;
 
+import io.rondo.protocol.host.PageSource;
 import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Page;
 import io.rondo.protocol.row.Row;
@@ -26,12 +27,6 @@ public final class GroupIndex {
     private static final int MAX_UNCHECKED_TOKENS = 1024;
     private static final int REBUILD_PAGE_BYTES = 64 << 10;
 
-    /** Reads rows without the index, as {@link io.rondo.protocol.host.RowStore#read} does. */
-    @FunctionalInterface
-    public interface Source {
-        void read(List<Span> spans, long maxBytes, Consumer<@Nullable List<Page>> callback);
-    }
-
     private record Entry(int group, long token) {
         Span getFirstRow() {
             return new Span(Keys.getGroupStart(token, group), Keys.getGroupEnd(token, group), false, 1, Span.UNLIMITED);
@@ -41,7 +36,10 @@ public final class GroupIndex {
     private record Rebuild(int number, IndexSegment segment) {}
 
     private final SegmentTable table;
-    private final Source source;
+
+    /** Reads rows without the index. */
+    private final PageSource source;
+
     private final Executor loop;
 
     /** Entries that may be obsolete, because a row of theirs was deleted, or a scan has found none. */
@@ -62,7 +60,7 @@ public final class GroupIndex {
      * @param keyPrefix starts the keys of the stored index
      * @param loop queues tasks for the event loop
      */
-    public GroupIndex(byte[] keyPrefix, Source source, Executor loop) {
+    public GroupIndex(byte[] keyPrefix, PageSource source, Executor loop) {
         this.table = new SegmentTable(keyPrefix);
         this.source = source;
         this.loop = loop;
@@ -144,13 +142,13 @@ public final class GroupIndex {
     }
 
     /** Reads a span of several tokens, with the contract of {@link Source#read}. No key of it may be damaged. */
-    public void scan(Span span, long maxBytes, Consumer<@Nullable List<Page>> callback) {
+    public void scan(Span span, int maxBytes, Consumer<@Nullable List<Page>> callback) {
         int firstNumber = IndexSegment.getNumber(span.getFirstToken());
         // A rebuild reads all rows, so for the bound alone it waits for a reader that does so too, such as the scrub.
         if (span.group() == Keys.NO_GROUP ? !table.isBounded(firstNumber) : table.isUnknown(firstNumber)) {
             requestRebuild(firstNumber);
         }
-        if (span.group() == Keys.NO_GROUP || span.isReversed()) {
+        if (span.group() == Keys.NO_GROUP || span.isReversed() || span.byteLimit() > PageSource.MAX_PAGE_BYTES) {
             source.read(List.of(span), maxBytes, callback);
         } else {
             new GroupScan(
@@ -227,10 +225,9 @@ public final class GroupIndex {
 
     /** Damage ends a rebuild without a result. */
     private void continueRebuild(Rebuild current, byte[] start) {
-        Span span = new Span(start, getEnd(current.number()), false, Span.UNLIMITED, REBUILD_PAGE_BYTES);
-        loop.execute(() -> source.read(List.of(span), Long.MAX_VALUE, pages -> {
-            if (pages != null) {
-                Page page = pages.getFirst();
+        Span span = Span.ofInterval(start, getEnd(current.number()));
+        loop.execute(() -> source.readPage(span, REBUILD_PAGE_BYTES, page -> {
+            if (page != null) {
                 page.rows().forEach(row -> table.getFileBound().addKey(row.key()));
                 page.rows()
                         .forEach(row -> current.segment()

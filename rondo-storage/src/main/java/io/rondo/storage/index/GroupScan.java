@@ -2,6 +2,7 @@ package io.rondo.storage.index;
 
 import static java.util.Objects.requireNonNull;
 
+import io.rondo.protocol.host.PageSource;
 import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Page;
 import io.rondo.protocol.row.Row;
@@ -26,7 +27,7 @@ final class GroupScan {
     private static final int MIN_SPARSE_PAGE_ROWS = 64;
 
     private final SegmentTable table;
-    private final GroupIndex.Source source;
+    private final PageSource source;
     private final IntConsumer rebuildRequests;
 
     /** Gets the listed tokens that had no row, as after a compaction has removed expired ones. */
@@ -45,7 +46,7 @@ final class GroupScan {
 
     GroupScan(
             SegmentTable table,
-            GroupIndex.Source source,
+            PageSource source,
             IntConsumer rebuildRequests,
             LongConsumer emptyTokens,
             Span span,
@@ -103,12 +104,11 @@ final class GroupScan {
 
     /** Returns the rows of other groups too, because the limits of the span must bound the work. */
     private void readAllRows(int number, long lastToken) {
-        source.read(List.of(limit(position, Keys.getTokenEnd(lastToken))), Long.MAX_VALUE, pages -> {
-            if (pages != null
-                    && (table.isUnknown(number) || (isSparse(pages.getFirst()) && table.isRebuildAffordable(number)))) {
+        source.readPage(limit(position, Keys.getTokenEnd(lastToken)), span.byteLimit(), page -> {
+            if (page != null && (table.isUnknown(number) || (isSparse(page) && table.isRebuildAffordable(number)))) {
                 rebuildRequests.accept(number);
             }
-            addPages(pages, lastToken);
+            addPages(page == null ? null : List.of(page), lastToken);
         });
     }
 
@@ -117,7 +117,7 @@ final class GroupScan {
             addPages(List.of(), lastToken);
             return;
         }
-        source.read(batch, batch.size() == 1 ? Long.MAX_VALUE : span.byteLimit(), pages -> {
+        source.read(batch, batch.size() == 1 ? PageSource.MAX_READ_BYTES : span.byteLimit(), pages -> {
             if (pages != null && pages.isEmpty()) {
                 batchTokenCount = 1;
                 advance();

@@ -2,6 +2,7 @@ package io.rondo.storage.rows;
 
 import io.rondo.protocol.api.DiskPressure;
 import io.rondo.protocol.host.Cancellation;
+import io.rondo.protocol.host.PageSource;
 import io.rondo.protocol.host.RowFile;
 import io.rondo.protocol.host.RowSnapshot;
 import io.rondo.protocol.host.RowStore;
@@ -229,7 +230,7 @@ public final class LoopRowStore implements RowStore {
     }
 
     @Override
-    public void read(List<Span> spans, long maxBytes, Consumer<@Nullable List<Page>> callback) {
+    public void read(List<Span> spans, int maxBytes, Consumer<@Nullable List<Page>> callback) {
         if (spans.size() == 1
                 && spans.getFirst().getFirstToken() != spans.getFirst().getLastToken()
                 && !getDamage().intersects(spans.getFirst())) {
@@ -241,7 +242,7 @@ public final class LoopRowStore implements RowStore {
 
     @Override
     public void read(
-            List<Span> spans, long maxBytes, Cancellation cancellation, Consumer<@Nullable List<Page>> callback) {
+            List<Span> spans, int maxBytes, Cancellation cancellation, Consumer<@Nullable List<Page>> callback) {
         if (spans.getFirst().getFirstToken() == spans.getFirst().getLastToken()) {
             reader.read(spans, maxBytes, cancellation, callback);
         } else {
@@ -280,8 +281,8 @@ public final class LoopRowStore implements RowStore {
     }
 
     @Override
-    public void readIgnoringDamage(Span span, Consumer<Page> callback) {
-        reader.readIgnoringDamage(span, callback);
+    public void readIgnoringDamage(Span span, int targetBytes, Consumer<Page> callback) {
+        reader.readIgnoringDamage(PageSource.limitSpan(span, targetBytes), callback);
     }
 
     @Override

@@ -3,6 +3,7 @@ package io.rondo.storage.rows;
 import static java.util.Objects.requireNonNull;
 
 import io.rondo.protocol.host.Cancellation;
+import io.rondo.protocol.host.PageSource;
 import io.rondo.protocol.row.KeyIntervals;
 import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Page;
@@ -80,7 +81,7 @@ final class RowReader {
     private static final class PendingRead {
         final List<Span> spans;
         final List<SpanRead> spanReads;
-        final long maxBytes;
+        final int maxBytes;
         final Cancellation cancellation;
         final Consumer<@Nullable List<Page>> callback;
         /** The number of flushes when the read began or last restarted. */
@@ -113,12 +114,12 @@ final class RowReader {
 
         PendingRead(
                 List<Span> spans,
-                long maxBytes,
+                int maxBytes,
                 Cancellation cancellation,
                 Consumer<@Nullable List<Page>> callback,
                 long flushCount) {
             this.spans = List.copyOf(spans);
-            this.maxBytes = maxBytes;
+            this.maxBytes = Math.min(maxBytes, PageSource.MAX_READ_BYTES);
             this.cancellation = cancellation;
             this.callback = callback;
             this.flushCount = flushCount;
@@ -164,11 +165,11 @@ final class RowReader {
         loopLookups = new LoopLookups(database.getTables(), directReader);
     }
 
-    void read(List<Span> spans, long maxBytes, Consumer<@Nullable List<Page>> callback) {
+    void read(List<Span> spans, int maxBytes, Consumer<@Nullable List<Page>> callback) {
         read(spans, maxBytes, Cancellation.NEVER, callback);
     }
 
-    void read(List<Span> spans, long maxBytes, Cancellation cancellation, Consumer<@Nullable List<Page>> callback) {
+    void read(List<Span> spans, int maxBytes, Cancellation cancellation, Consumer<@Nullable List<Page>> callback) {
         List<Page> pages = spans.size() == 1 ? readOneFromMemory(spans.getFirst()) : readAllFromMemory(spans, maxBytes);
         if (pages != null) {
             deliverPages(spans, pages, callback);
@@ -182,7 +183,7 @@ final class RowReader {
     void readIgnoringDamage(Span span, Consumer<Page> callback) {
         PendingRead read = new PendingRead(
                 List.of(span),
-                Long.MAX_VALUE,
+                PageSource.MAX_READ_BYTES,
                 Cancellation.NEVER,
                 pages -> callback.accept(requireNonNull(pages).getFirst()),
                 buffers.getFlushCount());
@@ -196,7 +197,7 @@ final class RowReader {
         return page == null ? null : List.of(page);
     }
 
-    private @Nullable List<Page> readAllFromMemory(List<Span> spans, long maxBytes) {
+    private @Nullable List<Page> readAllFromMemory(List<Span> spans, int maxBytes) {
         List<Page> pages = new ArrayList<>(spans.size());
         long byteCount = 0;
         for (int index = 0; index < spans.size(); index++) {
@@ -205,7 +206,7 @@ final class RowReader {
                 return null;
             }
             byteCount += page.byteCount();
-            if (byteCount > maxBytes) {
+            if (byteCount > Math.min(maxBytes, PageSource.MAX_READ_BYTES)) {
                 return List.of();
             }
             pages.add(page);
@@ -263,18 +264,18 @@ final class RowReader {
 
     /** Caches the token of {@code spans} and then reads them. It reads backward, because write-once rows come first. */
     private void loadWholeToken(
-            List<Span> spans, long maxBytes, Cancellation cancellation, Consumer<@Nullable List<Page>> callback) {
+            List<Span> spans, int maxBytes, Cancellation cancellation, Consumer<@Nullable List<Page>> callback) {
         long token = spans.getFirst().getFirstToken();
         Span tokenSpan = new Span(
                 Keys.getTokenStart(token), Keys.getTokenEnd(token), true, MAX_WHOLE_TOKEN_ROWS, MAX_WHOLE_TOKEN_BYTES);
-        startRead(List.of(tokenSpan), Long.MAX_VALUE, cancellation, _ -> {
+        startRead(List.of(tokenSpan), PageSource.MAX_READ_BYTES, cancellation, _ -> {
             cache.markLoadedWhole(token);
             startRead(spans, maxBytes, cancellation, callback);
         });
     }
 
     private void startRead(
-            List<Span> spans, long maxBytes, Cancellation cancellation, Consumer<@Nullable List<Page>> callback) {
+            List<Span> spans, int maxBytes, Cancellation cancellation, Consumer<@Nullable List<Page>> callback) {
         PendingRead read = new PendingRead(spans, maxBytes, cancellation, callback, buffers.getFlushCount());
         pendingReads.add(read);
         continueRead(read);

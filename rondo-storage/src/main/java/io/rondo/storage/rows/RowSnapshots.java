@@ -1,5 +1,6 @@
 package io.rondo.storage.rows;
 
+import io.rondo.protocol.host.PageSource;
 import io.rondo.protocol.host.RowSnapshot;
 import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Page;
@@ -97,7 +98,7 @@ final class RowSnapshots {
         private final DatabaseCursor cursor;
         private final WriteBuffer writes;
 
-        /** The unread part of the span of {@link #readPage} in the database, or null. */
+        /** The unread part of the span of {@link #mergePage} in the database, or null. */
         private @Nullable Span baseSpan;
 
         private Iterator<Row> baseRows = Collections.emptyIterator();
@@ -109,10 +110,11 @@ final class RowSnapshots {
         }
 
         @Override
-        public void read(Span span, Consumer<@Nullable Page> callback) {
+        public void readPage(Span requestedSpan, int targetBytes, Consumer<@Nullable Page> callback) {
+            Span span = PageSource.limitSpan(requestedSpan, targetBytes);
             host.executeLargeRead(() -> {
                 try {
-                    Page page = readPage(span);
+                    Page page = mergePage(span);
                     if (page == null) {
                         // This finds and removes damage, so that the next snapshot does not meet it.
                         database.readPage(span);
@@ -137,7 +139,7 @@ final class RowSnapshots {
             writes.close();
         }
 
-        private synchronized @Nullable Page readPage(Span span) {
+        private synchronized @Nullable Page mergePage(Span span) {
             if (isLost) {
                 return null;
             }

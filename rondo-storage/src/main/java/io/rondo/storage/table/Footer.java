@@ -60,10 +60,16 @@ record Footer(byte checksumType, int checksumSalt, BlockHandle directory) {
         }
     }
 
-    /** Rejects an uncompressed data block that {@link DataCursor} cannot read, such as one that was erased after damage. */
-    static void checkLayout(BlockHandle block, MemorySegment storedBytes) throws UnreadableTableException {
+    /**
+     * Rejects an uncompressed data block that {@link DataCursor} cannot read, such as one that was erased after damage, and a compressed one
+     * whose contents exceed {@code maxLength}.
+     */
+    static void checkLayout(BlockHandle block, MemorySegment storedBytes, int maxLength)
+            throws UnreadableTableException {
         if (storedBytes.get(JAVA_BYTE, block.length()) == NO_COMPRESSION) {
             DataCursor.ofRows(storedBytes.asSlice(0, block.length()));
+        } else if (new ByteCursor(storedBytes).readVarint() > maxLength) {
+            throw new UnreadableTableException("the contents of " + block + " exceed " + maxLength + " bytes");
         }
     }
 

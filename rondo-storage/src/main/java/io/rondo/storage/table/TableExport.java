@@ -15,8 +15,15 @@ import java.util.Queue;
  * the blocks at the ends, and passes the others on as they are stored. After an {@link IOException}, RocksDB must read the interval.
  */
 final class TableExport {
+    /** Each file contributes at least one block, which can hold a version of a large row. A read of rows loads only the newest. */
+    private static final int MAX_EXCESS_BYTES = 3 << 20;
+
     /** @param blocks those that the layer needs so far. The last is the current one of {@code index}. */
     private record Source(TableFile file, BlockIndex index, List<BlockHandle> blocks) implements Comparable<Source> {
+        long getLength() {
+            return blocks.getLast().getEndOffset() - blocks.getFirst().offset();
+        }
+
         @Override
         public int compareTo(Source other) {
             return index.compareKey(other.index.getKey());
@@ -26,6 +33,7 @@ final class TableExport {
     private final byte[] start;
     private final List<Source> sources = new ArrayList<>();
     private byte[] end;
+    private long remainingBytes;
 
     private TableExport(byte[] start, byte[] end) {
         this.start = start;
@@ -43,6 +51,8 @@ final class TableExport {
         if (files.stream().anyMatch(file -> file.hasRangeTombstoneWithin(start, export.end))) {
             throw new UnreadableTableException("a range tombstone covers a part of the interval");
         }
+        export.remainingBytes = (long) targetBytes + MAX_EXCESS_BYTES;
+        export.takeBytes(export.sources.stream().mapToLong(Source::getLength).sum());
         List<byte[]> layers = new ArrayList<>();
         for (Source source : export.sources) {
             layers.add(export.readLayer(source));
@@ -75,10 +85,17 @@ final class TableExport {
         }
     }
 
+    private void takeBytes(long byteCount) throws UnreadableTableException {
+        remainingBytes -= byteCount;
+        if (remainingBytes < 0) {
+            throw new UnreadableTableException("the blocks exceed targetBytes by more than " + MAX_EXCESS_BYTES);
+        }
+    }
+
     private byte[] readLayer(Source source) throws IOException {
         List<BlockHandle> blocks = source.blocks();
         long offset = blocks.getFirst().offset();
-        int length = Math.toIntExact(blocks.getLast().getEndOffset() - offset);
+        int length = Math.toIntExact(source.getLength());
         Footer footer = source.file().getFooter();
         LayerBuilder layer = new LayerBuilder(length + length / 8);
         try (Arena arena = Arena.ofConfined()) {
@@ -87,10 +104,12 @@ final class TableExport {
                 BlockHandle block = blocks.get(index);
                 MemorySegment storedBytes = bytes.asSlice(block.offset() - offset);
                 if (index == 0 || index == blocks.size() - 1) {
-                    addEntries(footer.unpackBlock(block, storedBytes, arena, Integer.MAX_VALUE), layer);
+                    MemorySegment contents = footer.unpackBlock(block, storedBytes, arena, MAX_EXCESS_BYTES);
+                    takeBytes(contents.byteSize() - block.length());
+                    addEntries(contents, layer);
                 } else {
                     footer.verifyBlock(block, storedBytes);
-                    Footer.checkLayout(block, storedBytes);
+                    Footer.checkLayout(block, storedBytes, MAX_EXCESS_BYTES);
                     layer.addBlock(block, storedBytes);
                 }
             }

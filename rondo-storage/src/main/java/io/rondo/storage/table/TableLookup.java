@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TableLookup implements AutoCloseable {
     private static final int UNCOMPRESSED_BLOCK_BYTES = 4096;
+    private static final int MAX_DECODED_BYTES = 4 << 20;
 
     private final TableSet set;
     private final Span span;
@@ -151,12 +152,25 @@ public final class TableLookup implements AutoCloseable {
     public void finishBlocking() throws IOException {
         while (!isFinished()) {
             for (BlockRead read : plannedReads) {
+                checkDecodedBytes();
                 try (Arena arena = Arena.ofConfined()) {
                     addResult(
                             read, read.file().readBytes(read.getOffset(), read.getLength(), arena), Integer.MAX_VALUE);
                 }
             }
             planReads();
+        }
+    }
+
+    /** Each file can contribute another large row, although the span may need only the first. RocksDB copies only those that it returns. */
+    private void checkDecodedBytes() throws UnreadableTableException {
+        long byteCount = 0;
+        for (Version version : versions) {
+            byte[] value = version.value();
+            byteCount += version.key().length + (value == null ? 0 : value.length);
+        }
+        if (byteCount > MAX_DECODED_BYTES) {
+            throw new UnreadableTableException("the newer files hold more than " + MAX_DECODED_BYTES + " bytes");
         }
     }
 

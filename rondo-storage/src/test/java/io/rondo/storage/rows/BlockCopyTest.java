@@ -101,6 +101,29 @@ class BlockCopyTest {
         assertThat(blockBytes - 2 * smallRowBytes).isBetween(900_000L, 1_100_000L);
     }
 
+    /** X202 */
+    @Test
+    void versionsOfALargeRowAreNotSentAsBlocks() {
+        ingestRows(6000);
+        for (int version = 0; version < 5; version++) {
+            byte[] value = new byte[2_000_000];
+            random.nextBytes(value);
+            write(new Write.Put(createKey(200, 0), value));
+            source.flushWrites();
+        }
+
+        copyAndCompareRows();
+        assertThat(blockBytes).isBetween(100_000L, 2_000_000L);
+    }
+
+    @Test
+    void compressedLargeRowIsNotSentAsABlock() {
+        new Write.Put(createKey(200, 0), new byte[4_000_000]).applyTo(expectedRows);
+        ingestRows(0);
+
+        assertThat(readBlocks(START, TARGET_BYTES)).isEmpty();
+    }
+
     @Test
     void flushDuringTheReadGivesNoBlocks() {
         ingestRows(100);

@@ -3,6 +3,7 @@ package io.rondo.storage.rows;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rondo.protocol.api.DiskPressure;
+import io.rondo.protocol.host.PageSource;
 import io.rondo.protocol.host.RowFile;
 import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Page;
@@ -304,7 +305,11 @@ class GroupIndexTest {
             } else if (choice < 950 && !fixture.tasks.isEmpty()) {
                 fixture.tasks.remove(random.nextInt(fixture.tasks.size())).run();
             } else if (choice >= 950 && choice < 970) {
-                fixture.getLoop().read(List.of(new Span(row.key(), END, false, 64, 10_000, group)), _ -> {});
+                fixture.getLoop()
+                        .read(
+                                List.of(new Span(row.key(), END, false, 64, 10_000, group)),
+                                PageSource.MAX_READ_BYTES,
+                                _ -> {});
             } else if (choice >= 970 && choice < 985) {
                 fixture.store.requestFlush();
                 fixture.store.getWriter().runStep();

@@ -3,6 +3,7 @@ package io.rondo.storage.rows;
 import static io.rondo.storage.rows.RowStoreFixture.createKey;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rondo.protocol.host.PageSource;
 import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Page;
 import io.rondo.protocol.row.Span;
@@ -28,7 +29,8 @@ class ReadMemoryTest {
         ALL_ROWS_REVERSED,
         MANY_PARTITIONS,
         BOUNDED_READ,
-        OLD_VERSIONS
+        OLD_VERSIONS,
+        LATER_ROWS
     }
 
     @ParameterizedTest
@@ -43,20 +45,22 @@ class ReadMemoryTest {
     static void main(String[] arguments) throws IOException {
         try (RowStoreFixture fixture = new RowStoreFixture(Path.of(arguments[1]))) {
             Workload workload = Workload.valueOf(arguments[0]);
-            if (workload == Workload.OLD_VERSIONS) {
-                readOverwrittenRow(fixture);
+            if (workload == Workload.OLD_VERSIONS || workload == Workload.LATER_ROWS) {
+                readRowOfNewestFile(fixture, workload);
             } else {
                 readPastDeletedRows(fixture, workload);
             }
         }
     }
 
-    private static void readOverwrittenRow(RowStoreFixture fixture) {
+    /** Each older file holds a version of that row, or a later row. */
+    private static void readRowOfNewestFile(RowStoreFixture fixture, Workload workload) {
         int versionCount = DatabaseOptions.LEVEL0_FILES - 1;
         for (int version = 1; version <= versionCount; version++) {
             byte[] value = new byte[8 << 20];
             value[0] = (byte) version;
-            fixture.getLoop().write(version, List.of(new Write.Put(createKey(0, 0), value)));
+            int rowIndex = workload == Workload.LATER_ROWS ? versionCount - version : 0;
+            fixture.getLoop().write(version, List.of(new Write.Put(createKey(0, rowIndex), value)));
             fixture.flushWrites();
         }
         Page page = fixture.readPage(createSpan(0, Workload.FIRST_ROW));
@@ -82,7 +86,7 @@ class ReadMemoryTest {
         }
 
         List<Page> pages = new ArrayList<>();
-        long maxBytes = workload == Workload.BOUNDED_READ ? 2 * VALUE_BYTES : Long.MAX_VALUE;
+        int maxBytes = workload == Workload.BOUNDED_READ ? 2 * VALUE_BYTES : PageSource.MAX_READ_BYTES;
         fixture.getLoop().read(spans, maxBytes, result -> pages.addAll(Objects.requireNonNull(result)));
         fixture.runTasks();
 

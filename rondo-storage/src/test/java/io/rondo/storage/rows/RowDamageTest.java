@@ -215,7 +215,7 @@ class RowDamageTest {
                 .isTrue();
 
         List<Page> pages = new ArrayList<>();
-        loop.readIgnoringDamage(Span.ofInterval(createKey(1), createKey(10)), pages::add);
+        loop.readIgnoringDamage(Span.ofInterval(createKey(1), createKey(10)), 1 << 20, pages::add);
         fixture.runTasks();
 
         assertThat(RowStoreFixture.describePage(pages.getFirst()))

@@ -4,6 +4,7 @@ import static io.rondo.storage.rows.RowStoreFixture.createKey;
 import static io.rondo.storage.rows.RowStoreFixture.describePage;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rondo.protocol.host.PageSource;
 import io.rondo.protocol.host.RowSnapshot;
 import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Page;
@@ -158,7 +159,7 @@ class RowSnapshotTest {
 
     private Page readPage(RowSnapshot snapshot, Span span) {
         List<Page> results = new ArrayList<>();
-        snapshot.read(span, results::add);
+        snapshot.readPage(span, PageSource.MAX_PAGE_BYTES, results::add);
         fixture.runTasks();
         return results.getFirst();
     }

@@ -1,5 +1,6 @@
 package io.rondo.storage.rows;
 
+import io.rondo.protocol.host.PageSource;
 import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Page;
 import io.rondo.protocol.row.Span;
@@ -106,6 +107,7 @@ final class RowStoreFixture implements RowStoreHost, AutoCloseable {
         getLoop()
                 .read(
                         List.of(span),
+                        PageSource.MAX_READ_BYTES,
                         pages -> results.add(Optional.ofNullable(pages).map(List::getFirst)));
         runTasks();
         return results.getFirst();

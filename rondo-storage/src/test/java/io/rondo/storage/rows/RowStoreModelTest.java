@@ -2,6 +2,7 @@ package io.rondo.storage.rows;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rondo.protocol.host.PageSource;
 import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Span;
 import io.rondo.protocol.row.Write;
@@ -100,7 +101,7 @@ class RowStoreModelTest {
     /** This store reads at the instant of the callback, which is stricter than the interface requires. */
     private void read(int loopIndex, List<Span> spans) {
         pendingReadCount++;
-        fixture.store.getRowStore(loopIndex).read(spans, pages -> {
+        fixture.store.getRowStore(loopIndex).read(spans, PageSource.MAX_READ_BYTES, pages -> {
             pendingReadCount--;
             assertThat(pages.stream().map(RowStoreFixture::describePage).toList())
                     .isEqualTo(spans.stream()

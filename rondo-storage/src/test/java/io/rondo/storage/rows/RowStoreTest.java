@@ -3,6 +3,7 @@ package io.rondo.storage.rows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.rondo.protocol.host.PageSource;
 import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Page;
 import io.rondo.protocol.row.Span;
@@ -86,7 +87,7 @@ class RowStoreTest {
         fixture.getLoop()
                 .read(
                         List.of(createTokenSpan(7, 100)),
-                        Long.MAX_VALUE,
+                        PageSource.MAX_READ_BYTES,
                         isCancelled::get,
                         pages -> hasPages.add(pages != null));
         isCancelled.set(true);
@@ -145,7 +146,7 @@ class RowStoreTest {
                 .mapToObj(index -> Span.ofKey(createKey(7, index)))
                 .toList();
         List<Integer> pageCounts = new ArrayList<>();
-        for (long maxBytes : List.of(100_000L, 500_000L)) {
+        for (int maxBytes : List.of(100_000, 500_000)) {
             fixture.getLoop().read(spans, maxBytes, pages -> pageCounts.add(pages.size()));
             fixture.runTasks();
         }
@@ -157,7 +158,11 @@ class RowStoreTest {
         write(new Write.Put(createKey(7, 0), new byte[3 << 20]));
         AtomicInteger readCount = new AtomicInteger();
         for (int index = 0; index < 30; index++) {
-            fixture.getLoop().read(List.of(Span.ofKey(createKey(7, 0))), _ -> readCount.incrementAndGet());
+            fixture.getLoop()
+                    .read(
+                            List.of(Span.ofKey(createKey(7, 0))),
+                            PageSource.MAX_READ_BYTES,
+                            _ -> readCount.incrementAndGet());
         }
         assertThat(readCount).hasValue(3);
         while (!fixture.tasks.isEmpty()) {

@@ -4,6 +4,7 @@ import static io.rondo.storage.rows.RowStoreFixture.createKey;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rondo.protocol.host.PageSource;
 import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Row;
 import io.rondo.protocol.row.Span;
@@ -35,6 +36,7 @@ class SlowReadTest {
         fixture.getLoop()
                 .read(
                         List.of(span),
+                        PageSource.MAX_READ_BYTES,
                         pages -> rows.addAll(requireNonNull(pages).getFirst().rows()));
     }
 

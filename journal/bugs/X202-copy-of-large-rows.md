@@ -1,0 +1,15 @@
+# X202, X203, X250, X251: copies of large rows exhausted the heap
+
+**Found by.** X202 and X203: a tester (a model), on real nodes. X250 and X251: the model that went through [all readers of rows](../read-budgets.md).
+
+| | Symptom | Cause | Fix |
+|---|---|---|---|
+| X202 | Replacing a node stopped both other replicas, if rows of 15 MB had several versions. | A chunk of blocks holds at least one block of each file, so it held every version, and could exceed the frame limit. Each loop served eight such chunks. | Blocks that exceed the target by 3 MiB, stored or unpacked, are read as rows. Oversized chunks share a `ChunkBudget`. |
+| X203 | A returning replica stopped both sources, if large partitions followed small ones. | One read had up to 64 changed partitions, and each returns at least one row. | That read has a budget. Above it, the partitions are read in turn. |
+| X250 | The read of a partition's first row held a large row of each table file. | The lookup decodes the first block of every file before it merges them. | After 4 MiB it leaves the read to RocksDB, which copies only the rows that it returns. |
+| X251 | A backup or base copy held a large row and its encodings for each of up to 64 requests or 12 threads. | Only their number was limited. | They share a `ChunkMemory`. |
+
+**Tests.** `BlockCopyTest.versionsOfALargeRowAreNotSentAsBlocks` and `compressedLargeRowIsNotSentAsABlock`, `LargeRowCopyScenarioTest`, `ComparedRowsTest`, `ReadMemoryTest` with `LATER_ROWS`,
+`ChunkMemoryTest`, `LargeRowCopyIT` and `LargeRowsIT`.
+
+**Cost.** An event loop sends and receives about one row above 8 MiB at a time, and reads some of them twice. A receiver whose disk is stalled delays the other copies of such rows from its source's loop.
