@@ -2,7 +2,8 @@
   <appender name="stderr" class="ch.qos.logback.core.ConsoleAppender">
     <target>System.err</target>
     <encoder>
-      <pattern>%d{yyyy-MM-dd'T'HH:mm:ss.SSS'Z',UTC} %-5level [%thread] %logger{0}: %msg%n</pattern>
+      <!-- Messages quote clients' text. It can neither act on a terminal nor start a line. -->
+      <pattern>%d{yyyy-MM-dd'T'HH:mm:ss.SSS'Z',UTC} %-5level [%thread] %logger{0}: %replace(%replace(%msg%n%ex){'[\p{Cc}&amp;&amp;[^\n\t]]', '?'}){'\n(?=[^\t])', '$0    '}</pattern>
     </encoder>
   </appender>
   <logger name="io.rondo" level="${RONDO_LOG_LEVEL:-INFO}"/>

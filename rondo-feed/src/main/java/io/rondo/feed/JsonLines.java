@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.rondo.cql.schema.Column;
 import io.rondo.cql.type.DataType;
+import io.rondo.cql.type.Json;
 import io.rondo.cql.type.JsonWriter;
 import io.rondo.cql.type.NativeType;
 import io.rondo.cql.type.Values;
@@ -50,12 +51,30 @@ public final class JsonLines {
         public void close() {}
     }
 
+    private static final class EscapingWriter extends Writer {
+        private final Writer output;
+
+        EscapingWriter(Writer output) {
+            this.output = output;
+        }
+
+        @Override
+        public void write(char[] characters, int offset, int length) throws IOException {
+            output.write(Json.escapeControls(new String(characters, offset, length)));
+        }
+
+        @Override
+        public void flush() {}
+
+        /** Leaves {@link #output} open. */
+        @Override
+        public void close() {}
+    }
+
     private final JsonGenerator json;
 
     private JsonLines(Writer output) throws IOException {
-        json = FACTORY.createGenerator(output)
-                .setRootValueSeparator(null)
-                .disable(JsonGenerator.Feature.AUTO_CLOSE_TARGET);
+        json = FACTORY.createGenerator(new EscapingWriter(output)).setRootValueSeparator(null);
     }
 
     /** Formats {@code transactions} on all processors, and writes and flushes them. */

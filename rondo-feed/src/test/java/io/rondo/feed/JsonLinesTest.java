@@ -42,6 +42,12 @@ class JsonLinesTest {
         assertThat(formatValue(type, value)).isEqualTo("\"0x" + HexFormat.of().formatHex(value) + "\"");
     }
 
+    @Test
+    void controlCharactersAreEscaped() throws IOException {
+        assertThat(formatValue(NativeType.TEXT, Values.ofText("\u001b\u007f\u009b\u00a0")))
+                .isEqualTo("\"\\u001B\\u007F\\u009B\u00a0\"");
+    }
+
     /** Also checks that the event of the value is followed by the next. */
     private static String formatValue(DataType type, byte[] value) throws IOException {
         StringWriter output = new StringWriter();

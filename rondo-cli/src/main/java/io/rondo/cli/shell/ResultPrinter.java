@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.rondo.cli.CommandException;
 import io.rondo.cli.Table;
+import io.rondo.cql.type.Json;
 import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.List;
@@ -44,7 +45,7 @@ final class ResultPrinter {
         ColumnDefinitions columns = result.getColumnDefinitions();
         if (printsJson) {
             for (Row row : result) {
-                output.println(toJson(row));
+                output.println(Json.escapeControls(toJson(row).toString()));
                 checkOutput();
             }
         } else if (isDescription && columns.contains("create_statement")) {

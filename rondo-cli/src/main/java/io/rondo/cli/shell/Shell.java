@@ -78,7 +78,9 @@ final class Shell {
             }
             default -> {
                 ResultSet result = session.execute(part.text());
-                result.getExecutionInfo().getWarnings().forEach(warning -> errors.println("Warning: " + warning));
+                result.getExecutionInfo()
+                        .getWarnings()
+                        .forEach(warning -> errors.println("Warning: " + ResultPrinter.escapeControls(warning)));
                 printer.print(result, part.firstWord().startsWith("desc"));
             }
         }

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Converts values to and from JSON. It parses a stream, because a tree takes up to fifty times the size of its text. */
@@ -26,6 +27,8 @@ public final class Json {
                     .maxNumberLength(3 * NativeType.MAX_NUMBER_BYTES)
                     .build())
             .build();
+
+    private static final Pattern UNESCAPED_CONTROL = Pattern.compile("[\\x7F-\\x9F]");
 
     private interface Reader<T extends @Nullable Object> {
         T read(JsonParser parser) throws IOException;
@@ -46,6 +49,13 @@ public final class Json {
         JsonWriter.writeWhile(
                 type, value, part -> text.append(Values.toText(part)).length() < maxLength);
         return text.substring(0, Math.min(text.length(), maxLength));
+    }
+
+    /** Escapes the control characters that JSON allows within a string, and that could act on a terminal. The meaning stays the same. */
+    public static String escapeControls(String json) {
+        return UNESCAPED_CONTROL
+                .matcher(json)
+                .replaceAll(match -> "\\\\u%04X".formatted((int) match.group().charAt(0)));
     }
 
     public static byte @Nullable [] parse(DataType type, String json) {
