@@ -18,4 +18,4 @@
 
 - Cluster time must differ by less than a day between two sides of a partition. Slewing needs 500 days for that. It takes less only if one side was powered off for a day, and returns while it is still cut off. `claimAfterTheRetentionIsOrderedWithTheFormerOwner` is expected to fail.
 - An entry that 0.7.0 wrote expires with its value, unless the value is written again.
-- From reading: a query by a non-unique index can omit a row whose entry has expired, while the row's own range is still before that time. It reads such a row only if the entry is still stored, among fewer than 512.
+- Queries by a non-unique index have a [similar gap](W343-query-omits-a-row-before-its-range-sees-it-expire.md).

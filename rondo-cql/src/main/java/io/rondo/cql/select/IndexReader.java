@@ -153,13 +153,10 @@ final class IndexReader implements Callback<ReadResult> {
     private void consumeEntries(ReadResult result) {
         Page entries = result.pages().getFirst();
         ClockGaps gaps = ConsistentReads.getGaps(result, execution.getClock());
-        if (!hasExpiredEntries
-                && entries.isTruncated()
+        hasExpiredEntries |= entries.isTruncated()
                 && entries.rows().stream()
-                        .anyMatch(entry -> ReclaimCommand.isExpiredRow(entry.value(), result.observedMicros(), gaps))) {
-            hasExpiredEntries = true;
-            readEntries();
-        } else if (tryRaiseByteLimit(entries)) {
+                        .anyMatch(entry -> ReclaimCommand.isExpiredRow(entry.value(), result.observedMicros(), gaps));
+        if (tryRaiseByteLimit(entries)) {
             readEntries();
         } else {
             readRows(entries);

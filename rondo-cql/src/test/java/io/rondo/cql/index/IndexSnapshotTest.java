@@ -2,12 +2,14 @@ package io.rondo.cql.index;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rondo.cql.row.Partition;
 import io.rondo.cql.schema.Table;
 import io.rondo.cql.testing.CheckedDatabase;
 import io.rondo.cql.testing.TestSession;
 import io.rondo.cql.type.Values;
 import io.rondo.protocol.api.Command;
 import io.rondo.protocol.api.Failure;
+import io.rondo.testing.KnownBug;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -81,6 +83,32 @@ class IndexSnapshotTest {
         insertBeforeEachCommand(0);
 
         assertThat(session.run(SWORDS)).hasSizeGreaterThan(8);
+    }
+
+    @Test
+    void queryIsOrderedWithTheRowsOfStoredExpiredEntries() {
+        insertSwords(600, 1, 0, "USING TTL 1");
+        database.advanceSeconds(2);
+
+        assertQueryIncludesCollector();
+    }
+
+    @Test
+    void queryIsOrderedWithARowWhoseEntryHasExpired() {
+        insertSwords(1, 1, 0, "USING TTL 1");
+        database.advanceSeconds(2);
+        session.sweep();
+
+        KnownBug.expectFailure("W343", this::assertQueryIncludesCollector);
+    }
+
+    /** Otherwise the collector's range may still be at a time before the expiry. */
+    private void assertQueryIncludesCollector() {
+        database.getCommands().clear();
+        assertThat(session.run(SWORDS)).containsExactly(owner);
+        assertThat(database.getCommands().getFirst().getTokens())
+                .contains(Partition.create(0, Values.ofInt(Integer.parseInt(collector)))
+                        .token());
     }
 
     /** Inserts a row before each command, except under a hold. */
