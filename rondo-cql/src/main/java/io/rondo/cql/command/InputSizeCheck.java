@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +43,8 @@ public final class InputSizeCheck implements Callback<ReadResult> {
     private final Execution execution;
     private final List<Span> spans;
     private final Runnable continuation;
+    private final int maxBytes;
+    private final Supplier<CqlException> errorFactory;
     /** Whether the execution enforces the limit, so that a failed measurement need not fail the request. */
     private final boolean isOptional;
 
@@ -51,6 +54,18 @@ public final class InputSizeCheck implements Callback<ReadResult> {
     private int nextIndex;
 
     private InputSizeCheck(Execution execution, List<Span> spans, Runnable continuation, boolean isOptional) {
+        this(execution, spans, continuation, isOptional, Limits.MAX_INPUT_BYTES, InputSizeCheck::createError);
+    }
+
+    private InputSizeCheck(
+            Execution execution,
+            List<Span> spans,
+            Runnable continuation,
+            boolean isOptional,
+            int maxBytes,
+            Supplier<CqlException> errorFactory) {
+        this.maxBytes = maxBytes;
+        this.errorFactory = errorFactory;
         this.isOptional = isOptional;
         this.execution = execution;
         this.spans = spans;
@@ -60,6 +75,16 @@ public final class InputSizeCheck implements Callback<ReadResult> {
     /** Runs {@code continuation} if the rows of {@code spans} are within the limit, and fails {@code execution} if not. */
     public static void run(Execution execution, List<Span> spans, Runnable continuation) {
         new InputSizeCheck(execution, spans, continuation, false).startRound();
+    }
+
+    /** As above, with the lower limit {@code maxBytes}. */
+    public static void run(
+            Execution execution,
+            List<Span> spans,
+            int maxBytes,
+            Supplier<CqlException> errorFactory,
+            Runnable continuation) {
+        new InputSizeCheck(execution, spans, continuation, false, maxBytes, errorFactory).startRound();
     }
 
     /** Submits {@code command} if its rows are within the limit, and fails {@code execution} if not. */
@@ -140,7 +165,7 @@ public final class InputSizeCheck implements Callback<ReadResult> {
         }
         pendingReadCount.set(spansByToken.size());
         for (List<Span> tokenSpans : spansByToken.values()) {
-            execution.getDatabase().read(SizeQuery.createSpans(tokenSpans, Limits.MAX_INPUT_BYTES), this);
+            execution.getDatabase().read(SizeQuery.createSpans(tokenSpans, maxBytes), this);
         }
     }
 
@@ -149,8 +174,8 @@ public final class InputSizeCheck implements Callback<ReadResult> {
             return;
         }
         Failure cause = failure.get();
-        if (byteCount.get() > Limits.MAX_INPUT_BYTES) {
-            execution.fail(createError());
+        if (byteCount.get() > maxBytes) {
+            execution.fail(errorFactory.get());
         } else if (cause != null && !isOptional) {
             execution.fail(CqlException.ofWriteFailure(cause));
         } else if (cause == null && nextIndex < spans.size()) {

@@ -31,6 +31,13 @@ final class EntryEditor {
         this.timestampMicros = timestampMicros;
     }
 
+    /** It states no size, which would reveal stored values. */
+    static CqlException createOwnerKeysError() {
+        return CqlException.invalid(
+                "The size in bytes of the keys of the rows that have or had the written unique values is above the limit of %d; nothing was applied"
+                        .formatted(Limits.MAX_REQUEST_BYTES));
+    }
+
     /** False if the command has not declared one of {@link #getNeededKeys}. Its writes must then be discarded. */
     boolean isComplete() {
         return isComplete;
@@ -102,13 +109,11 @@ final class EntryEditor {
                         .isLive();
     }
 
-    /** The result and the next attempt hold these keys. The error states no size, which would reveal stored values. */
+    /** The result and the next attempt hold these keys. */
     private boolean requireOwnerKey(IndexLayout layout, byte[] ownerKey) {
         ownerKeyBytes += neededKeys.contains(ownerKey) ? 0 : ownerKey.length;
         if (ownerKeyBytes > Limits.MAX_REQUEST_BYTES && layout.isRelease08()) {
-            throw CqlException.invalid(
-                    "The size in bytes of the keys of the rows that have or had the written unique values is above the limit of %d; nothing was applied"
-                            .formatted(Limits.MAX_REQUEST_BYTES));
+            throw createOwnerKeysError();
         }
         return requireKeys(List.of(ownerKey));
     }

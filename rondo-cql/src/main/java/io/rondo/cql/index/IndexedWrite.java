@@ -9,6 +9,7 @@ import io.rondo.cql.plan.CommandSink;
 import io.rondo.cql.plan.Execution;
 import io.rondo.cql.plan.WriteInterceptor;
 import io.rondo.cql.row.Cell;
+import io.rondo.cql.row.Limits;
 import io.rondo.cql.row.Partition;
 import io.rondo.protocol.api.Callback;
 import io.rondo.protocol.api.Command;
@@ -31,6 +32,9 @@ import java.util.TreeSet;
 public final class IndexedWrite implements WriteInterceptor {
     /** So many bytes of the deleted slices of a request are read, to find their entries. */
     private static final int DELETED_SLICE_BYTES = 1 << 20;
+
+    /** A unique entry holds the key of its row: one of the request, or that of another owner. Each kind has half of this limit. */
+    private static final int MAX_UNIQUE_ENTRY_BYTES = 2 * Limits.MAX_REQUEST_BYTES;
 
     private final Execution execution;
     private final Set<IndexLayout> layouts = new LinkedHashSet<>();
@@ -94,24 +98,34 @@ public final class IndexedWrite implements WriteInterceptor {
                 });
     }
 
-    /** The rows of {@code write} have been measured, but not those that {@code command} adds. A unique entry holds the key of its row. */
+    /** The rows of {@code write} have been measured, but not those that {@code command} adds, nor its unique entries. */
     private void checkSizeAndSubmit(
             CommandSink sink, Command write, IndexedCommand command, Callback<byte[]> callback) {
-        if (InputSizeCheck.isNeeded(command.getReads())) {
-            List<Span> measuredReads = command.getReads().stream()
-                    .filter(span -> !isHoldKey(span.start()))
-                    .toList();
-            if (measuredReads.size() > write.getReads().size() && InputSizeCheck.isNeeded(measuredReads)) {
-                InputSizeCheck.run(execution, measuredReads, () -> sink.submit(command, callback));
-                return;
-            }
+        if (!InputSizeCheck.isNeeded(command.getReads())) {
+            sink.submit(command, callback);
+            return;
         }
-        sink.submit(command, callback);
+        List<Span> rowReads = command.getReads().stream()
+                .filter(span -> !isIndexKey(span.start()))
+                .toList();
+        List<Span> entryReads = command.getReads().stream()
+                .filter(span ->
+                        isIndexKey(span.start()) && !Arrays.equals(span.start(), InsertHold.getKey(span.start())))
+                .toList();
+        Runnable submission = () -> sink.submit(command, callback);
+        Runnable entryCheck = InputSizeCheck.isNeeded(entryReads)
+                ? () -> InputSizeCheck.run(
+                        execution, entryReads, MAX_UNIQUE_ENTRY_BYTES, EntryEditor::createOwnerKeysError, submission)
+                : submission;
+        if (rowReads.size() > write.getReads().size() && InputSizeCheck.isNeeded(rowReads)) {
+            InputSizeCheck.run(execution, rowReads, entryCheck);
+        } else {
+            entryCheck.run();
+        }
     }
 
-    private boolean isHoldKey(byte[] key) {
-        return layouts.stream().anyMatch(layout -> layout.isEntryKey(key))
-                && Arrays.equals(key, InsertHold.getKey(key));
+    private boolean isIndexKey(byte[] key) {
+        return layouts.stream().anyMatch(layout -> layout.isEntryKey(key));
     }
 
     /** The response does not wait for it, and a failure only leaves entries that queries skip. */

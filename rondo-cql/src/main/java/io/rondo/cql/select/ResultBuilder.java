@@ -98,7 +98,8 @@ final class ResultBuilder {
 
     boolean isFull() {
         return (getReturnedCount() >= bound.limit() && !query.mergesPartitions())
-                || (bound.isPaged() && (rows.getRowCount() >= bound.pageSize() || rows.getByteCount() >= PAGE_BYTES))
+                || (bound.isPaged()
+                        && (rows.getRowCount() >= bound.pageSize() || rows.getByteCount() >= getPageBytes()))
                 || (isLimitedByStoredBytes && coveredBytes >= PAGE_BYTES);
     }
 
@@ -185,6 +186,11 @@ final class ResultBuilder {
         if (state != null) {
             view.load(state.lastKey(), null, 0, ClockGaps.NONE);
         }
+    }
+
+    /** A page of a query by index holds all rows of its snapshot, which has at most that size. */
+    private int getPageBytes() {
+        return query.index() == null ? PAGE_BYTES : Limits.MAX_REQUEST_BYTES;
     }
 
     private int getReturnedCount() {

@@ -43,9 +43,10 @@ public final class TableScan {
     public static String formatKey(Table table, RowView row) {
         return table.columns().stream()
                 .filter(column -> column.isPrimaryKey() && row.getValue(column) != null)
-                .map(column -> ("%s = %." + MAX_KEY_VALUE_LENGTH + "s")
+                .map(column -> "%s = %s"
                         .formatted(
-                                Identifiers.quoteName(column.name()), Json.format(column.type(), row.getValue(column))))
+                                Identifiers.quoteName(column.name()),
+                                Json.formatPrefix(column.type(), row.getValue(column), MAX_KEY_VALUE_LENGTH)))
                 .collect(Collectors.joining(" AND "));
     }
 

@@ -35,6 +35,7 @@ class IndexSnapshotTest {
         "500, 16000, 0, 5000",
         "500, 1, 0, 5000",
         "100, 1, 0, 100",
+        "100, 1, 70000, 5000",
     })
     void resultWithinTheLimitsIsOneSnapshot(int rowCount, int keyLength, int pictureLength, int pageSize) {
         insertSwords(rowCount - 1, keyLength, pictureLength, "");

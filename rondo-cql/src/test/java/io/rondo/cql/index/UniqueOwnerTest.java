@@ -14,6 +14,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a claim of a unique value reads and reports of the row that has or had it. */
@@ -52,23 +53,24 @@ class UniqueOwnerTest {
         assertThat(IndexPropertyTest.countLiveEntries(session)).isZero();
     }
 
-    @Test
-    void keysOfOwnersAreBounded() {
+    @ParameterizedTest
+    @CsvSource({"150, 1", "300, 0"})
+    void keysOfOwnersAreBounded(int ownerCount, int expectedCommandCount) {
         session.define("CREATE TABLE documents (a text, b text, serial int, PRIMARY KEY (a, b))");
         session.define("CREATE UNIQUE INDEX ON documents (serial)");
-        for (int serial = 0; serial < 150; serial++) {
+        for (int serial = 0; serial < ownerCount; serial++) {
             byte[] key = Values.ofText(serial + "x".repeat(60_000));
             session.run("INSERT INTO documents (a, b, serial) VALUES (?, ?, " + serial + ")", key, key);
         }
         database.getCommands().clear();
-        String inserts = IntStream.range(0, 150)
+        String inserts = IntStream.range(0, ownerCount)
                 .mapToObj("INSERT INTO documents (a, b, serial) VALUES ('a', '%d', %<d);"::formatted)
                 .collect(Collectors.joining());
 
         session.assertInvalid(
                 "BEGIN BATCH " + inserts + " APPLY BATCH", "the written unique values is above the limit");
 
-        assertThat(database.getCommands()).hasSize(1);
+        assertThat(database.getCommands()).hasSize(expectedCommandCount);
         assertThat(session.run("SELECT serial FROM documents WHERE a = 'a'")).isEmpty();
     }
 
