@@ -64,9 +64,11 @@ class CampaignTest {
     @Test
     void speculativeAppendIsAppliedOnce() {
         boolean isRepeated = LongStream.range(1, 300)
-                .anyMatch(seed -> Simulation.runSeed(seed, Simulation.Mode.ofDrivers(false), null)
-                        .eventCounts()
-                        .containsKey("SPECULATIVE_APPEND_REPEATED"));
+                .mapToObj(seed -> Campaign.run(seed, 1, Simulation.Mode.ofDrivers(false), 1, 1))
+                .anyMatch(campaign -> {
+                    assertNoViolation(campaign);
+                    return campaign.getEventCounts().containsKey("SPECULATIVE_APPEND_REPEATED");
+                });
         KnownBug.expectFailure("W92", () -> assertThat(isRepeated).isFalse());
     }
 
@@ -105,9 +107,13 @@ class CampaignTest {
     }
 
     private static void assertSuccess(Campaign campaign) {
+        assertNoViolation(campaign);
+        assertThat(campaign.getMissedEvents()).isEmpty();
+    }
+
+    private static void assertNoViolation(Campaign campaign) {
         campaign.getViolationsBySeed().forEach((seed, violation) -> {
             throw new AssertionError("seed " + seed + ": " + violation.getMessage(), violation);
         });
-        assertThat(campaign.getMissedEvents()).isEmpty();
     }
 }
