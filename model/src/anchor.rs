@@ -34,10 +34,12 @@ impl State {
         Some(())
     }
 
-    /// The coordinator invalidates its transaction without asking any replica.
+    /// The coordinator invalidates its transaction. With an anchor, it asks no replica.
     pub fn withdraw_txn(&mut self, config: &Config, txn: usize) -> Option<()> {
         let index = self.find_open_proposal(txn)?;
-        require!(self.txns[txn].anchor != 0);
+        if self.txns[txn].anchor == 0 {
+            return self.abandon_txn(index, txn);
+        }
         require!(self.proposed_outcomes[txn].is_none() || config.has_mutation(AnchorWithdrawAfterOutcome));
         self.messages[index].close_round();
         self.decide_txn(config, self.txns[txn].coordinator.into(), txn, Decision::default());

@@ -149,7 +149,7 @@ final class Recovery {
         } else if (isAbandoned && countQuorums() > 0 && !mayHaveCommittedInRecovery()) {
             observer.countEvent(Event.RECOVERY_FOUND_ABANDONED);
             sendAccept(Acceptance.INVALID);
-        } else if (countQuorums() == shards.length && !mayMissOutcomeOfForcedAnchor()) {
+        } else if (countQuorums() >= getRequiredQuorumCount() && !mayMissOutcomeOfForcedAnchor()) {
             sendAccept(chooseValue());
         }
         return null;
@@ -182,6 +182,11 @@ final class Recovery {
 
     private long countQuorums() {
         return IntStream.range(0, shards.length).filter(this::hasQuorum).count();
+    }
+
+    /** To repeat an invalidation, one token suffices, since its majority would show a commit in a later ballot. */
+    private int getRequiredQuorumCount() {
+        return highestAccepted != null && highestAccepted.isInvalidation() ? 1 : shards.length;
     }
 
     /** A commit in an earlier recovery was accepted by a majority of every token, so one token's majority shows it. */

@@ -2,6 +2,7 @@ package io.rondo.simulator.scenario;
 
 import static io.rondo.simulator.scenario.Packets.decisions;
 import static io.rondo.simulator.scenario.Packets.ofType;
+import static io.rondo.simulator.scenario.Packets.sentBy;
 import static io.rondo.simulator.scenario.Packets.sentTo;
 import static io.rondo.simulator.scenario.Scenario.MILLISECOND;
 import static io.rondo.simulator.scenario.Scenario.SECOND;
@@ -53,6 +54,20 @@ class StuckTransactionScenarioTest {
             assertThat(scenario.awaitAnswer(write)).isEqualTo(new Operation.Answer.Failed(Failure.PARTITION_BLOCKED));
         }
         assertThat(scenario.getEventCount(Event.VOTE_BLOCKED)).isPositive();
+        scenario.finish();
+    }
+
+    /** The coordinator has abandoned the transaction, and fails before any replica learns of the invalidation. */
+    @Test
+    void acceptedInvalidationIsRecoveredWithoutTheOtherRange() {
+        IntStream.of(4, 5, 6).forEach(scenario::crash);
+        Interception invalidations = scenario.block(sentBy(7).and(decisions()));
+        scenario.append(7, TOKEN_A, TOKEN_B);
+        scenario.runUntil(invalidations::hasPackets);
+        scenario.crash(7);
+        scenario.runFor(3 * SECOND);
+
+        scenario.awaitSuccess(scenario.append(8, TOKEN_A));
         scenario.finish();
     }
 
