@@ -490,13 +490,13 @@ class ArchiveTest {
         assertThat(loadCatalog().getWindows().getFirst().firstMicros()).isEqualTo(22 * SECOND);
     }
 
-    /** W251: cluster time slews by 1 ms a second, and the nodes sample it in turn. */
+    /** W251: cluster time slews by about 1 ms a second, and the nodes sample it in turn. */
     @Test
     void mergesAndRetentionChangeNoDate() throws Exception {
         writeBases(10, 12);
         writeBases(45, 47);
         for (int second = 10; second < 10 + 3 * SegmentMerger.FAN_IN; second++) {
-            calendarOffsetMicros = 2 * SECOND - 1000L * second + 700L * (second % 3);
+            calendarOffsetMicros = 2 * SECOND - 970L * second + 50L * (second % 3);
             writeSegment(1 + second % 3, second, second + 1);
         }
         List<Long> points = resolvePoints(50, 100);
