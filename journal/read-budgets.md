@@ -56,4 +56,4 @@ memory drops its chunk, and reads it again once it has a share of that size. Ord
 
 ## Tests
 
-`LargeRowsIT`, `LongKeysIT` and `LargeRowCopyIT` run these features on heaps of 1 GiB.
+`LargeRowsIT`, `LongKeysIT` and `LargeRowCopyIT` run these features on heaps of 1 GiB, with 16 to 20 rows at the limits. The unit tests, not these, show the bugs.

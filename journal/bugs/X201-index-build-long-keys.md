@@ -8,6 +8,8 @@
 
 **Fix.** Such a page also ends after 4 MiB of stored rows. That bounds the build's commands too. It ends only at a row that it has returned, or a large static row would end the scan. See [read budgets](../read-budgets.md).
 
-**Test.** `TableScanTest` and `LongKeysIT`.
+**Test.** `TableScanTest`.
 
 **Cost.** A build over rows above 2 KiB stores its progress more often. The first page that `ALTER` tests against a constraint is shorter there, so the full scan finds some violations instead.
+
+**Upgrade.** A cluster in which 0.7.0 had stopped two of three nodes this way was restarted with the fix. It had all 2,100 rows, and finished the index.

@@ -10,6 +10,6 @@
 | X251 | A backup or base copy held a large row and its encodings for each of up to 64 requests or 12 threads. | Only their number was limited. | They share a `ChunkMemory`. |
 
 **Tests.** `BlockCopyTest.versionsOfALargeRowAreNotSentAsBlocks` and `compressedLargeRowIsNotSentAsABlock`, `LargeRowCopyScenarioTest`, `ComparedRowsTest`, `ReadMemoryTest` with `LATER_ROWS`,
-`ChunkMemoryTest`, `LargeRowCopyIT` and `LargeRowsIT`.
+and `ChunkMemoryTest`. X251 was found by reading, and not shown on nodes.
 
 **Cost.** An event loop sends and receives about one row above 8 MiB at a time, and reads some of them twice. A receiver whose disk is stalled delays the other copies of such rows from its source's loop.
