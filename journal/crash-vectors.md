@@ -37,6 +37,10 @@ The model had removed a rebooted node's replies from all open rounds. It now rem
 
 The first script for acceptances showed no violation: a peer had voted, so the transaction was doubtful and its recovery safe. What a lost acceptance hides is its higher timestamp.
 
+With the rule, the model passed 1,000,000 schedules of `non-member-reboot`, 500,000 of `two-shard-reboot`, and 300,000 each of `three-reboot`, `barrier-reboot`, `two-shard-barrier-reboot` and `disjoint-reboot-anchor`.
+The simulator passed the seeds 1,001 to 3,500, and 1,001 to 1,600 with ring changes. A campaign never starts the engines of an old disk, so only the scenarios lose a reply.
+`verify` passed `reboot`, `old-disk`, `restart` and `all-down` with seed 1, and two rolling upgrades from 0.7.0. The schedule of the bug was not forced on real nodes.
+
 ## What remains
 
 - Until every node runs 0.8.0, no vector is sent. A replica that was surveyed while it ran 0.7.0 has no entry for that reboot.
