@@ -25,7 +25,9 @@ the request, and a node may cache the answer. `MigrationGate` sits at the two ca
 transaction with that token, and skips what has been copied. So the background copy writes no markers, a token that the source lacks needs none, and markers are deleted as the cursor passes. The
 cursors stay for good, at 30 bytes each, so an import that arrives after the migration has ended needs no fence.
 
-A large partition takes several commands, of which the last completes it. The earlier ones are invisible behind the gate, and equal for every node because the source is frozen.
+A large partition takes several commands, of which the last completes it. The earlier ones are invisible behind the gate, and equal for every node because the source is frozen. It is
+[validated first](bugs/W350-partly-copied-partition-stays.md). Requests shrink until Cassandra [can answer them](bugs/X210-tombstones-stop-the-copy.md), and pages
+[take their bytes from a budget](bugs/X204-migration-page-exhausts-heap.md).
 
 **The nodes share no plan.** Each of eight workers takes a random segment that is unstarted, or whose cursor has stood for 5 s, and a run of the following ones. It stops where another is
 ahead. That needs no membership and no lease, and a duplicate only costs time.
@@ -38,7 +40,7 @@ changes. A logged batch spans partitions, so `start` waits until no live node ha
 ## What CQL hides
 
 A row's marker and its TTL cannot be selected. Every copied row gets a marker that lasts as long as its last cell. Reading SSTables would be exact, and needs Cassandra's own
-code and a merge of replicas.
+code and a merge of replicas. [W259](bugs/W259-copied-row-outlives-its-cells.md) has the attempts.
 
 ## Measurements
 
@@ -86,5 +88,5 @@ Reading the code beside these tests showed [W200](bugs/W200-repeated-migration-s
 
 ## Not done
 
-- `compare` sees Rondo's later writes as differences. A digest of each segment, taken at its import, would check a live migration, and find writes to the source after the pause.
+- `compare` sees Rondo's later writes as differences. A digest of each segment, taken at its import, would check a live migration, and find the writes to the source that [its metrics](bugs/W351-writes-after-the-switch-go-unreported.md) lack.
 - An index answers nothing until its table is complete. Until then, its queries could go to the source's index.

@@ -2,6 +2,9 @@ package io.rondo.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.datastax.oss.driver.api.core.CqlSession;
+import io.rondo.cql.schema.Migration;
+import io.rondo.server.migration.CassandraReader;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -38,12 +41,18 @@ class MigrateIT {
             assertThat(runCql(host, "DESCRIBE KEYSPACES")).doesNotContain("game");
 
             String start = "start --skip checked --no-write-check" + options;
-            assertThat(runMigrate(start + " --rows-per-second 1").out())
+            assertThat(runMigrate(start + " --rows-per-second 1 --consistency ALL")
+                            .out())
                     .contains("takes requests on 2 tables", "items_kind_idx");
             assertThat(runCql(host, "SELECT * FROM game.items WHERE player = 1"))
                     .contains("1.50", "king", "sword");
             assertThat(runMigrate(start).err()).contains("nothing was changed", "pass --resume");
-            assertThat(runMigrate(start + " --resume").out()).contains("takes requests on 2 tables");
+            assertThat(runMigrate(start.replace(" --source-keyspace old", "") + " --resume --rows-per-second 0")
+                            .out())
+                    .contains("takes requests on 2 tables");
+            assertThat(runCql(host, "SELECT consistency FROM system_views.migrations"))
+                    .contains("ALL")
+                    .doesNotContain("QUORUM");
             assertThat(runMigrate("status --wait" + options).out()).contains("no longer reads the source");
             assertThat(runMigrate("compare --skip checked" + options).out()).contains("0 of 6 rows differ");
             assertThat(runMigrate(start).err()).contains("drop the keyspace in Rondo");
@@ -62,6 +71,21 @@ class MigrateIT {
                             "3 of 6 rows differ");
             assertThat(runCql(host, "SELECT player FROM game.items WHERE kind = 'sword'"))
                     .contains("1");
+        }
+    }
+
+    /** The check for writes asks only the nodes that have a connection. */
+    @Test
+    void sourceSessionReachesEveryDatacenter(@TempDir Path directory) throws IOException {
+        try (TestCluster cluster = new TestCluster(directory)) {
+            cluster.start("--nodes 3 --datacenters A,B,C");
+            Migration.Source source = new Migration.Source(cluster.getHost(1), "");
+            try (CqlSession session =
+                    CassandraReader.createSessionBuilder(source).build()) {
+                assertThat(session.getMetadata().getNodes().values())
+                        .hasSize(3)
+                        .allMatch(node -> node.getOpenConnections() > 0);
+            }
         }
     }
 

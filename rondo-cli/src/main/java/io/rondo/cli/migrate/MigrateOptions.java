@@ -1,9 +1,13 @@
 package io.rondo.cli.migrate;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
 import com.datastax.oss.driver.api.core.CqlIdentifier;
 import com.datastax.oss.driver.api.core.CqlSession;
 import com.datastax.oss.driver.api.core.CqlSessionBuilder;
 import com.datastax.oss.driver.api.core.DriverException;
+import com.datastax.oss.driver.api.core.cql.Row;
 import com.datastax.oss.driver.api.core.cql.SimpleStatement;
 import com.datastax.oss.driver.api.core.metadata.Node;
 import com.datastax.oss.driver.api.core.servererrors.InvalidQueryException;
@@ -13,6 +17,7 @@ import io.rondo.cli.ConnectionAdvice;
 import io.rondo.cli.LoginOptions;
 import io.rondo.cql.ddl.MigrationEditor;
 import io.rondo.cql.schema.Migration;
+import io.rondo.cql.syntax.Identifiers;
 import io.rondo.cql.system.SystemSchema;
 import io.rondo.server.migration.CassandraReader;
 import java.io.IOException;
@@ -54,8 +59,8 @@ final class MigrateOptions {
     @Option(
             names = "--consistency",
             paramLabel = "LEVEL",
-            description = "Of the reads from Cassandra: EACH_QUORUM, LOCAL_QUORUM, QUORUM or ALL.")
-    private String consistency = MigrationEditor.CONSISTENCY_LEVELS.getFirst();
+            description = "Of the reads from Cassandra: EACH_QUORUM (the default), LOCAL_QUORUM, QUORUM or ALL.")
+    private @Nullable String consistency;
 
     @Option(names = "--host", paramLabel = "HOST[:PORT]", description = "Any node of the Rondo cluster.")
     private String host = "127.0.0.1";
@@ -73,6 +78,17 @@ final class MigrateOptions {
     @Option(names = "--json", description = "Print the result as JSON.")
     private boolean isJson;
 
+    /** Gives each omitted option its value in {@code migration}, a row of {@code system_views.migrations}. */
+    void inheritOptions(Row migration) {
+        String configPath = requireNonNull(migration.getString("driver_config"));
+        if (sourceConfig == null && !configPath.isEmpty()) {
+            sourceConfig = Path.of(configPath);
+        }
+        sourceKeyspace = requireNonNullElse(
+                sourceKeyspace, Identifiers.quoteAlways(requireNonNull(migration.getString("source_keyspace"))));
+        consistency = requireNonNullElse(consistency, migration.getString("consistency"));
+    }
+
     String getKeyspace() {
         String name = parseName(keyspace);
         if (SystemSchema.isSystemKeyspace(name)) {
@@ -86,7 +102,9 @@ final class MigrateOptions {
     }
 
     String getConsistency() {
-        String level = consistency.toUpperCase(Locale.ROOT);
+        String level = consistency == null
+                ? MigrationEditor.CONSISTENCY_LEVELS.getFirst()
+                : consistency.toUpperCase(Locale.ROOT);
         if (!MigrationEditor.CONSISTENCY_LEVELS.contains(level)) {
             throw new CommandException(
                     "--consistency must be one of " + MigrationEditor.CONSISTENCY_LEVELS + ", but is " + consistency);

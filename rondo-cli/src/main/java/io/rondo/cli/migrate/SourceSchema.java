@@ -1,5 +1,6 @@
 package io.rondo.cli.migrate;
 
+import static io.rondo.cql.syntax.Identifiers.quoteAlways;
 import static io.rondo.cql.syntax.Identifiers.quoteName;
 import static java.util.Objects.requireNonNull;
 
@@ -56,7 +57,7 @@ final class SourceSchema {
             problems.add("the cluster has " + partitioner + ", and Rondo needs " + Murmur3Partitioner.NAME);
         }
         Set<String> unknownNames = new TreeSet<>(skippedNames);
-        for (Row row : source.execute(createStatement("DESCRIBE KEYSPACE " + quoteName(sourceKeyspace)))) {
+        for (Row row : source.execute(createStatement("DESCRIBE KEYSPACE " + quoteAlways(sourceKeyspace)))) {
             String kind = requireNonNull(row.getString("type"));
             // That of a function ends with its argument types.
             String name = requireNonNull(row.getString("name")).replaceAll("^\"|\"?(\\(.*\\))?$", "");
@@ -64,7 +65,7 @@ final class SourceSchema {
             if (!kind.equals("keyspace") && !skippedNames.contains(name)) {
                 String cql = requireNonNull(row.getString("create_statement"))
                         .replaceFirst(
-                                " " + Pattern.quote(quoteName(sourceKeyspace) + "."),
+                                " \"?" + Pattern.quote(sourceKeyspace) + "\"?\\.",
                                 Matcher.quoteReplacement(" " + quoteName(keyspace) + "."));
                 addDefinition(kind, name, cql.strip().replaceFirst(";$", ""), skippedNames);
             }
@@ -73,7 +74,8 @@ final class SourceSchema {
         for (Table table : listTables()) {
             try {
                 // An empty interval needs the permission, but no replica.
-                source.execute(source.prepare(createStatement(new SourceTable(table).formatQuery(sourceKeyspace, true)))
+                source.execute(source.prepare(
+                                createStatement(new SourceTable(table).formatQuery(sourceKeyspace, true, List.of())))
                         .bind(1L, 0L));
             } catch (UnauthorizedException e) {
                 problems.add("table " + table.name() + ": " + e.getMessage());

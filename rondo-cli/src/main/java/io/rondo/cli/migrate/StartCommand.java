@@ -10,14 +10,19 @@ import com.typesafe.config.ConfigException;
 import io.rondo.cli.CommandException;
 import io.rondo.cli.Poller;
 import io.rondo.cql.ddl.MigrationEditor;
+import io.rondo.cql.migration.SourceTable;
+import io.rondo.cql.schema.Migration;
+import io.rondo.cql.schema.Table;
 import io.rondo.cql.syntax.Identifiers;
 import io.rondo.cql.syntax.SchemaStatement;
 import io.rondo.cql.type.UserType;
 import io.rondo.server.format.Json;
+import io.rondo.server.migration.CassandraReader;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -51,7 +56,8 @@ final class StartCommand implements Callable<Integer> {
 
     @Option(
             names = "--check",
-            description = "Only report what prevents the migration. The application may keep running.")
+            description =
+                    "Only report what prevents the migration, by reading every row. The application may keep running.")
     private boolean onlyChecks;
 
     @Option(
@@ -64,45 +70,51 @@ final class StartCommand implements Callable<Integer> {
     @Option(
             names = "--rows-per-second",
             paramLabel = "N",
-            description = "Limit the background copy of each node; 0 for no limit.")
-    private int maxRowsPerSecond;
+            description = "Limit the background copy of each node, or --check; 0 for no limit.")
+    private @Nullable Integer maxRowsPerSecond;
 
     @Option(
             names = "--resume",
             description =
-                    "Continue an earlier start, or change its options. Cassandra must have taken no write to the keyspace since.")
+                    "Continue an earlier start, or change the options that are passed. Cassandra must have taken no write to the keyspace since.")
     private boolean resumes;
 
-    @Option(names = "--no-write-check", description = "Do not test whether Cassandra still takes writes.")
+    @Option(
+            names = "--no-write-check",
+            description = "Do not test whether Cassandra takes writes, before the start or until the copy is complete.")
     private boolean skipsWriteCheck;
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        if (maxRowsPerSecond < 0 || maxRowsPerSecond >= 1_000_000_000) {
+        if (maxRowsPerSecond != null && (maxRowsPerSecond < 0 || maxRowsPerSecond >= 1_000_000_000)) {
             throw new CommandException("--rows-per-second must be from 0 to 999999999");
         }
-        try (CqlSession source = options.connectToSource();
-                CqlSession rondo = options.connectToRondo()) {
+        try (CqlSession rondo = options.connectToRondo();
+                CqlSession source = inheritOptions(rondo).connectToSource()) {
             SourceSchema schema = new SourceSchema(
                     source,
                     options.getSourceKeyspace(),
                     options.getKeyspace(),
                     requireNonNullElse(skippedNames, Set.of()));
-            String option = formatOption(source);
             Set<String> startedTables = checkTarget(rondo, schema);
             if (!skipsWriteCheck) {
                 WriteCheck.checkAccess(source);
             }
             Summary summary = new Summary(!onlyChecks, listNames(schema, "table"), listNames(schema, "index"));
+            if (!onlyChecks && !skipsWriteCheck) {
+                WriteCheck.waitUntilQuiet(
+                        source,
+                        options.getSourceKeyspace(),
+                        Set.copyOf(summary.tables()),
+                        spec.commandLine().getErr());
+            }
+            checkRows(schema.listTables().stream()
+                    .filter(table -> onlyChecks
+                            || (!startedTables.contains(table.name())
+                                    && new SourceTable(table).normalizesPartitionKeys()))
+                    .toList());
             if (!onlyChecks) {
-                if (!skipsWriteCheck) {
-                    WriteCheck.waitUntilQuiet(
-                            source,
-                            options.getSourceKeyspace(),
-                            Set.copyOf(summary.tables()),
-                            spec.commandLine().getErr());
-                }
-                createObjects(rondo, schema, option, startedTables);
+                createObjects(rondo, source, schema, startedTables);
                 Poller.waitUntil(
                         () -> findUnconnectedNode(rondo),
                         CONNECTION_TIMEOUT,
@@ -113,6 +125,25 @@ final class StartCommand implements Callable<Integer> {
             throw new CommandException(String.valueOf(e.getMessage()), e);
         }
         return ExitCode.OK;
+    }
+
+    /** With {@code --resume}, an omitted option keeps the value of the earlier start, also for the tables that it has not created. */
+    private MigrateOptions inheritOptions(CqlSession rondo) {
+        if (resumes) {
+            rondo
+                    .execute(MigrateOptions.createStatement(
+                            "SELECT is_complete, consistency, driver_config, rows_per_second, source_keyspace"
+                                    + " FROM system_views.migrations WHERE keyspace_name = ?",
+                            options.getKeyspace()))
+                    .all()
+                    .stream()
+                    .min(Comparator.comparing(migration -> migration.getBoolean("is_complete")))
+                    .ifPresent(migration -> {
+                        options.inheritOptions(migration);
+                        maxRowsPerSecond = requireNonNullElse(maxRowsPerSecond, migration.getInt("rows_per_second"));
+                    });
+        }
+        return options;
     }
 
     /** Throws unless the migration can start or continue. Returns the tables that an earlier run has created. */
@@ -161,6 +192,35 @@ final class StartCommand implements Callable<Integer> {
         return startedTables;
     }
 
+    /**
+     * Throws if a row of {@code tables} cannot be copied. After the start, such a row blocks its partition. But one whose key Rondo would normalize
+     * has another token than the requests for it, so they would find nothing.
+     */
+    private void checkRows(List<Table> tables) throws InterruptedException {
+        Migration migration = new Migration(
+                options.getSource(),
+                options.getSourceKeyspace(),
+                options.getConsistency(),
+                onlyChecks ? requireNonNullElse(maxRowsPerSecond, 0) : 0,
+                RowCheck.INTERVALS,
+                List.of(),
+                false);
+        CassandraReader reader = new CassandraReader();
+        List<String> problems = new ArrayList<>();
+        try {
+            for (Table table : tables) {
+                problems.addAll(new RowCheck(reader, table.withMigration(migration))
+                        .findProblems(spec.commandLine().getErr()));
+            }
+        } finally {
+            reader.retainConnections(Set.of());
+        }
+        if (!problems.isEmpty()) {
+            throw new CommandException("nothing was changed, because:\n  " + String.join("\n  ", problems)
+                    + "\nCorrect these rows in Cassandra, or leave out a table with --skip NAME.");
+        }
+    }
+
     private static boolean isSuperuser(CqlSession rondo, String user) {
         return rondo
                 .execute(MigrateOptions.createStatement("LIST ROLES OF " + Identifiers.quoteString(user)))
@@ -169,7 +229,7 @@ final class StartCommand implements Callable<Integer> {
                 .anyMatch(role -> role.getBoolean("super"));
     }
 
-    private void createObjects(CqlSession rondo, SourceSchema schema, String option, Set<String> startedTables) {
+    private void createObjects(CqlSession rondo, CqlSession source, SourceSchema schema, Set<String> startedTables) {
         String keyspace = quoteName(options.getKeyspace());
         List<String> statements = new ArrayList<>();
         statements.add("CREATE KEYSPACE IF NOT EXISTS " + keyspace
@@ -179,31 +239,40 @@ final class StartCommand implements Callable<Integer> {
                 statements.add(
                         definition.cql().replaceFirst("^CREATE (TYPE|(CUSTOM |UNIQUE )?INDEX) ", "$0IF NOT EXISTS "));
             } else if (startedTables.contains(definition.name())) {
-                statements.add("ALTER TABLE " + keyspace + "." + quoteName(definition.name()) + " WITH " + option);
+                statements.add("ALTER TABLE " + keyspace + "." + quoteName(definition.name()) + " WITH "
+                        + formatOption(source, definition.name(), true));
             } else {
                 statements.add(definition.cql()
                         + (table.options().isEmpty() && table.clusteringOrder().isEmpty() ? " WITH " : " AND ")
-                        + option);
+                        + formatOption(source, definition.name(), false));
             }
         }
         statements.forEach(statement -> rondo.execute(MigrateOptions.createStatement(statement)));
     }
 
-    /** It names further nodes of the source, so that a Rondo node can connect while one of them is down. */
-    private String formatOption(CqlSession source) {
+    /** It names further nodes of the source, so that a Rondo node can connect while one of them is down. A started table keeps its write counts. */
+    private String formatOption(CqlSession source, String tableName, boolean isStarted) {
+        String writeCountsEntry = "";
+        if (isStarted && skipsWriteCheck) {
+            writeCountsEntry = ", 'write_counts': ''";
+        } else if (!isStarted && !skipsWriteCheck) {
+            writeCountsEntry = ", 'write_counts': '%s'"
+                    .formatted(WriteCheck.fetchStartCounts(source, options.getSourceKeyspace(), tableName));
+        }
         String hosts = Stream.concat(
                         Stream.of(options.getSource().hosts()),
                         MigrateOptions.listConnectedNodes(source).stream().map(MigrateOptions::formatAddress))
                 .limit(MAX_CONTACT_POINTS)
                 .collect(Collectors.joining(","));
-        return "%s = {'source': %s, 'driver_config': %s, 'keyspace': %s, 'consistency': '%s', 'rows_per_second': %d}"
+        return "%s = {'source': %s, 'driver_config': %s, 'keyspace': %s, 'consistency': '%s', 'rows_per_second': %d%s}"
                 .formatted(
                         MigrationEditor.OPTION_NAME,
                         Identifiers.quoteString(hosts),
                         Identifiers.quoteString(options.getSource().driverConfigPath()),
                         Identifiers.quoteString(options.getSourceKeyspace()),
                         options.getConsistency(),
-                        maxRowsPerSecond);
+                        requireNonNullElse(maxRowsPerSecond, 0),
+                        writeCountsEntry);
     }
 
     private Optional<String> findUnconnectedNode(CqlSession rondo) {

@@ -83,7 +83,7 @@ final class TableComparison {
     private Side prepareSide(CqlSession session, String keyspace, MigrateOptions options) {
         return new Side(
                 session,
-                session.prepare(MigrateOptions.createStatement(sourceTable.formatQuery(keyspace, false))
+                session.prepare(MigrateOptions.createStatement(sourceTable.formatQuery(keyspace, false, List.of()))
                         .setConsistencyLevel(DefaultConsistencyLevel.valueOf(options.getConsistency()))
                         .setPageSize(PAGE_SIZE)
                         .setIdempotent(true)));

@@ -92,7 +92,7 @@ public final class SchemaEditor {
         changed.getTables().filter(Table::hasChangeFeed).forEach(this::checkChangeFeed);
         if (changed.getTables().anyMatch(Table::isMigrating)) {
             Features.checkAvailable(featureLevel, "A migration");
-            MigrationEditor.checkChange(schema, changed);
+            MigrationEditor.checkChange(schema, changed, featureLevel);
         }
         return changed;
     }

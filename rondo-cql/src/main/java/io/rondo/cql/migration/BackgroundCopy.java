@@ -28,6 +28,7 @@ final class BackgroundCopy {
 
     private final MigrationHost host;
     private final TableCopy copy;
+    private final CompletionCheck completionCheck;
 
     /** The segments that are neither known to be complete, nor being examined or copied by this node. */
     private final BitSet openSegments = new BitSet();
@@ -38,6 +39,7 @@ final class BackgroundCopy {
     BackgroundCopy(MigrationHost host, TableCopy copy) {
         this.host = host;
         this.copy = copy;
+        completionCheck = new CompletionCheck(host.sources(), copy);
         openSegments.set(0, copy.getSegments().dataRangeCount());
     }
 
@@ -45,8 +47,10 @@ final class BackgroundCopy {
         return copy;
     }
 
-    boolean isComplete() {
-        return IntStream.range(0, copy.getSegments().dataRangeCount()).allMatch(copy::isKnownComplete);
+    /** Whether all rows are copied, from a source that has stayed unchanged. */
+    boolean pollComplete() {
+        return IntStream.range(0, copy.getSegments().dataRangeCount()).allMatch(copy::isKnownComplete)
+                && completionCheck.pollUnchanged();
     }
 
     /** Examines one segment, and copies a run from there unless another node does. Returns null if no segment is due. */

@@ -17,9 +17,9 @@ final class CopyPacer {
     }
 
     /** The concurrent copies together then read a second's rows at most. */
-    int limitPageSize(Table table, int pageSize) {
+    int getMaxPageSize(Table table) {
         int rate = requireNonNull(table.migration()).maxRowsPerSecond();
-        return rate == 0 ? pageSize : Math.clamp(rate / Migrations.WORKER_COUNT, 1, pageSize);
+        return rate == 0 ? Integer.MAX_VALUE : Math.max(1, rate / Migrations.WORKER_COUNT);
     }
 
     synchronized void addRows(Table table, int rowCount) {

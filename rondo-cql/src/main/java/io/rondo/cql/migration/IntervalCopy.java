@@ -4,22 +4,21 @@ import static io.rondo.cql.CqlException.invalid;
 import static java.util.Objects.requireNonNull;
 
 import io.rondo.cql.StoredValue;
+import io.rondo.cql.plan.ReadBudget;
 import io.rondo.cql.schema.Table;
 import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Row;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
-import org.jspecify.annotations.Nullable;
 
 /** Copies the rows of an interval of tokens, one page at a time. It starts at a cursor, unless it has a single token. */
 final class IntervalCopy {
-    /** The size of the rows is unknown before the first page. */
-    static final int FIRST_PAGE_SIZE = 100;
-
-    private static final int MAX_PAGE_SIZE = 5000;
-    private static final int PAGE_BYTES = 2 << 20;
+    /** A copy that has waited so long for its share of the budget fetches its page again. */
+    private static final Duration BUDGET_TIMEOUT = Duration.ofMinutes(1);
 
     /** A command blocks its tokens for a round trip. */
     private static final int MAX_COMMAND_ROWS = 512;
@@ -38,47 +37,101 @@ final class IntervalCopy {
 
     private final MigrationHost host;
     private final TableCopy copy;
-    private final Table table;
-    private final String query;
     private final Purpose purpose;
-    private final long firstToken;
     private final long lastToken;
+    private final SourceScan scan;
+
+    /** Whether the rows are only converted, to learn that all of them can be stored. */
+    private final boolean isValidation;
+
     private final CompletableFuture<Long> result = new CompletableFuture<>();
+
+    /** That of the current page, until its rows are stored. */
+    private ReadBudget.Reservation reservation;
 
     /** The lowest token that has not been completed. */
     private long nextToken;
 
+    /** No partition has the initial value. */
+    private long validatedToken = Long.MIN_VALUE;
+
     private long rowCount;
 
     IntervalCopy(MigrationHost host, TableCopy copy, Purpose purpose, long firstToken, long lastToken) {
+        this(host, copy, purpose, firstToken, lastToken, false);
+    }
+
+    private IntervalCopy(
+            MigrationHost host,
+            TableCopy copy,
+            Purpose purpose,
+            long firstToken,
+            long lastToken,
+            boolean isValidation) {
         this.host = host;
         this.copy = copy;
         this.purpose = purpose;
-        this.firstToken = firstToken;
         this.lastToken = lastToken;
-        table = copy.getTable();
-        query = copy.getSourceTable()
-                .formatQuery(requireNonNull(table.migration()).keyspace(), true);
+        this.isValidation = isValidation;
+        scan = new SourceScan(copy.getSourceTable(), firstToken, lastToken, copy.getPageSize());
+        reservation = host.pageBudget().createReservation();
         nextToken = firstToken;
     }
 
-    /** The result is the number of rows that have been read. */
+    /** The result is the number of rows that have been read for storing. */
     CompletableFuture<Long> start() {
-        fetchPage(null);
+        fetchNextPage();
         return result;
     }
 
-    private void fetchPage(byte @Nullable [] pagingState) {
-        int pageSize = purpose == Purpose.BACKGROUND
-                ? copy.getPacer().limitPageSize(table, copy.getPageSize())
-                : copy.getPageSize();
-        Executor executor = purpose == Purpose.BACKGROUND ? host.backgroundExecutor() : host.scheduler();
-        CompletableFuture<?> turn =
-                purpose == Purpose.BACKGROUND ? copy.getPacer().awaitTurn() : CompletableFuture.completedFuture(true);
-        failAfter(turn.thenCompose(_ -> host.sources()
-                        .fetchPage(new SourceReader.PageRequest(
-                                table, query, firstToken, lastToken, pageSize, pagingState)))
-                .thenAcceptAsync(this::convertPage, executor));
+    private void fetchNextPage() {
+        reservation.release();
+        reservation = host.pageBudget().createReservation();
+        if (scan.isComplete()) {
+            result.complete(rowCount);
+        } else if (purpose == Purpose.BACKGROUND) {
+            failAfter(copy.getPacer().awaitTurn().thenRun(this::fetchPage));
+        } else {
+            fetchPage();
+        }
+    }
+
+    private void fetchPage() {
+        Table table = copy.getTable();
+        int maxPageSize = purpose == Purpose.BACKGROUND ? copy.getPacer().getMaxPageSize(table) : Integer.MAX_VALUE;
+        failAfter(host.sources()
+                .fetchPage(scan.createRequest(table, maxPageSize))
+                .handle((page, error) -> {
+                    if (error == null) {
+                        admitPage(page);
+                    } else {
+                        reduceRequest(error instanceof CompletionException ? requireNonNull(error.getCause()) : error);
+                    }
+                    return true;
+                }));
+    }
+
+    /** The size of a page is known only when it has arrived, so one that exceeds the budget is dropped, and fetched again when it fits. */
+    private void admitPage(SourceReader.SourcePage page) {
+        long byteCount = page.countBytes();
+        if (reservation.tryResize(byteCount)) {
+            Executor executor = purpose == Purpose.BACKGROUND ? host.backgroundExecutor() : host.scheduler();
+            failAfter(CompletableFuture.runAsync(() -> convertPage(page), executor));
+        } else {
+            failAfter(reservation.resize(byteCount, BUDGET_TIMEOUT).thenRunAsync(this::fetchPage, host.scheduler()));
+        }
+    }
+
+    private void reduceRequest(Throwable error) {
+        if (error instanceof SourceReader.RequestTooLargeException tooLarge) {
+            scan.reduceRequest(tooLarge);
+            copy.recordError(error);
+            failAfter(CompletableFuture.runAsync(this::fetchNextPage, host.scheduler()));
+        } else {
+            scan.reducePageSize();
+            copy.setPageSize(scan.getPageSize());
+            fail(error);
+        }
     }
 
     private void convertPage(SourceReader.SourcePage page) {
@@ -86,19 +139,46 @@ final class IntervalCopy {
         List<Row> rows =
                 copy.getSourceTable().convertRows(page.rows(), host.clock().getClusterMicros());
         checkOrder(rows);
-        rowCount += rows.size();
-        copy.setPageSize(
-                rows.isEmpty()
-                        ? copy.getPageSize()
-                        : Math.clamp((long) PAGE_BYTES * rows.size() / Row.countBytes(rows), 1, MAX_PAGE_SIZE));
+        scan.recordPage(page);
+        if (!rows.isEmpty()) {
+            copy.setPageSize(scan.getPageSize());
+        }
         if (purpose == Purpose.BACKGROUND) {
-            copy.getPacer().addRows(table, rows.size());
+            copy.getPacer().addRows(copy.getTable(), rows.size());
         }
-        if (rows.isEmpty() && page.pagingState() != null) {
-            fetchPage(page.pagingState());
+        if (isValidation || (rows.isEmpty() && !scan.isComplete())) {
+            fetchNextPage();
+        } else if (startsUnvalidatedPartition(rows)) {
+            long token = scan.getNextToken();
+            storeRows(
+                    rows.stream()
+                            .filter(row -> Keys.getToken(row.key()) < token)
+                            .toList(),
+                    this::validateNextToken);
         } else {
-            storeRows(rows, page.pagingState());
+            storeRows(rows, this::fetchNextPage);
         }
+    }
+
+    /** Whether the last of {@code rows} belongs to a partition that may have further rows, which nobody has converted yet. */
+    private boolean startsUnvalidatedPartition(List<Row> rows) {
+        return !scan.isComplete()
+                && !copy.getSourceTable().getLayout().clusteringKey().isEmpty()
+                && scan.getNextToken() != validatedToken
+                && scan.getNextToken() == Keys.getToken(rows.getLast().key());
+    }
+
+    /**
+     * Reads a partition to its end before any of its rows is stored. If one cannot be stored, the operator changes the partition in the source, and
+     * nothing would delete the rows of its earlier pages.
+     */
+    private void validateNextToken() {
+        reservation.release();
+        validatedToken = scan.getNextToken();
+        scan.restartToken();
+        failAfter(new IntervalCopy(host, copy, purpose, validatedToken, validatedToken, true)
+                .start()
+                .thenRun(this::fetchNextPage));
     }
 
     /** The cursor would pass a row that comes too late. */
@@ -115,7 +195,7 @@ final class IntervalCopy {
     }
 
     /** Stores the first of {@code rows}, which end their page, and then the others. The last token of a page may continue on the next. */
-    private void storeRows(List<Row> rows, byte @Nullable [] pagingState) {
+    private void storeRows(List<Row> rows, Runnable nextStep) {
         int count = 0;
         for (long byteCount = 0;
                 count < Math.min(rows.size(), MAX_COMMAND_ROWS) && byteCount < MAX_COMMAND_BYTES;
@@ -123,12 +203,16 @@ final class IntervalCopy {
             byteCount += rows.get(count).key().length + rows.get(count).value().length;
         }
         List<Row> remainingRows = rows.subList(count, rows.size());
-        boolean isLast = remainingRows.isEmpty() && pagingState == null;
-        long completeToken = isLast
-                ? lastToken
-                : Keys.getToken(rows.get(Math.min(count, rows.size() - 1)).key()) - 1;
+        long completeToken = !remainingRows.isEmpty()
+                ? Keys.getToken(remainingRows.getFirst().key()) - 1
+                : scan.isComplete() ? lastToken : scan.getNextToken() - 1;
+        if (count == 0 && completeToken < nextToken) {
+            nextStep.run();
+            return;
+        }
+        rowCount += count;
         ImportCommand command = new ImportCommand(
-                table.id(),
+                copy.getTable().id(),
                 copy.getSegments(),
                 nextToken,
                 completeToken,
@@ -139,15 +223,14 @@ final class IntervalCopy {
         failAfter(stored.thenAcceptAsync(
                 cursors -> {
                     boolean isOvertaken = copy.recordImport(command, cursors);
-                    if (isLast || (isOvertaken && purpose == Purpose.BACKGROUND)) {
-                        result.complete(rowCount);
-                        return;
-                    }
                     nextToken = completeToken + 1;
-                    if (remainingRows.isEmpty()) {
-                        fetchPage(pagingState);
+                    if (isOvertaken && purpose == Purpose.BACKGROUND) {
+                        reservation.release();
+                        result.complete(rowCount);
+                    } else if (remainingRows.isEmpty()) {
+                        nextStep.run();
                     } else {
-                        storeRows(remainingRows, pagingState);
+                        storeRows(remainingRows, nextStep);
                     }
                 },
                 host.scheduler()));
@@ -156,9 +239,14 @@ final class IntervalCopy {
     private void failAfter(CompletableFuture<?> step) {
         var _ = step.whenComplete((_, error) -> {
             if (error != null) {
-                copy.recordError(error);
-                result.completeExceptionally(error);
+                fail(error);
             }
         });
+    }
+
+    private void fail(Throwable error) {
+        reservation.release();
+        copy.recordError(error);
+        result.completeExceptionally(error);
     }
 }

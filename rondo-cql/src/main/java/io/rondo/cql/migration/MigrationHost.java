@@ -2,6 +2,7 @@ package io.rondo.cql.migration;
 
 import io.rondo.cql.StoredValue;
 import io.rondo.cql.TaskScheduler;
+import io.rondo.cql.plan.ReadBudget;
 import io.rondo.cql.schema.Schema;
 import io.rondo.protocol.api.Database;
 import io.rondo.protocol.host.Clock;
@@ -12,6 +13,7 @@ import java.util.random.RandomGenerator;
  * What migrations need from their node. Every component is thread-safe.
  *
  * @param backgroundExecutor has low priority
+ * @param pageBudget bounds the pages of the sources that have arrived and are not stored yet
  */
 public record MigrationHost(
         Database database,
@@ -20,4 +22,5 @@ public record MigrationHost(
         Clock clock,
         RandomGenerator random,
         TaskScheduler scheduler,
-        Executor backgroundExecutor) {}
+        Executor backgroundExecutor,
+        ReadBudget pageBudget) {}

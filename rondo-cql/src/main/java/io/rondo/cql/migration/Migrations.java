@@ -120,7 +120,7 @@ public final class Migrations {
                         .collect(Collectors.toSet()));
         tables.forEach(table -> getCopy(table).getTableCopy().setTable(table));
         Set<Integer> completeIds = tables.stream()
-                .filter(table -> getCopy(table).isComplete())
+                .filter(table -> getCopy(table).pollComplete())
                 .map(Table::id)
                 .collect(Collectors.toSet());
         if (!completeIds.isEmpty()) {
@@ -163,7 +163,20 @@ public final class Migrations {
     private CompletableFuture<Map<String, Object>> describeMigration(Table table) {
         Migration migration = requireNonNull(table.migration());
         Map<String, Object> row = new HashMap<>(Map.of(
-                "keyspace_name", table.keyspace(), "table_name", table.name(), "is_complete", migration.isComplete()));
+                "keyspace_name",
+                table.keyspace(),
+                "table_name",
+                table.name(),
+                "is_complete",
+                migration.isComplete(),
+                "consistency",
+                migration.consistency(),
+                "driver_config",
+                migration.source().driverConfigPath(),
+                "rows_per_second",
+                migration.maxRowsPerSecond(),
+                "source_keyspace",
+                migration.keyspace()));
         if (migration.isComplete()) {
             row.put("percent", 100);
             return CompletableFuture.completedFuture(row);

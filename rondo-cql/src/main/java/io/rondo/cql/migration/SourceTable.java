@@ -1,10 +1,12 @@
 package io.rondo.cql.migration;
 
 import static io.rondo.cql.CqlException.invalid;
+import static io.rondo.cql.syntax.Identifiers.quoteAlways;
 import static io.rondo.cql.syntax.Identifiers.quoteName;
 import static java.util.Objects.requireNonNull;
 
 import io.rondo.cql.CqlException;
+import io.rondo.cql.Murmur3Partitioner;
 import io.rondo.cql.bytes.Writers;
 import io.rondo.cql.priority.LowPriorityThread;
 import io.rondo.cql.row.Cell;
@@ -29,6 +31,7 @@ import io.rondo.protocol.bytes.ByteView;
 import io.rondo.protocol.bytes.ByteWriter;
 import io.rondo.protocol.row.Row;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -62,34 +65,59 @@ public final class SourceTable {
      * The query for the rows between two bound tokens in {@code keyspace}. It selects all columns, and then the TTL of each that is no key or counter.
      *
      * @param hasElementTtls false for Rondo, which cannot select those of a non-frozen column. Null takes their position.
+     * @param relations their values are bound after the tokens
      */
-    public String formatQuery(String keyspace, boolean hasElementTtls) {
+    public String formatQuery(
+            String keyspace, boolean hasElementTtls, List<SourceReader.ClusteringRelation> relations) {
         Stream<String> ttls = columns.stream()
                 .filter(column -> !column.isPrimaryKey() && !layout.hasCounters())
                 .map(column -> column.type().isMultiCell() && !hasElementTtls
                         ? "(int) null"
-                        : "ttl(" + quoteName(column.name()) + ")");
+                        : "ttl(" + quoteAlways(column.name()) + ")");
         String token = layout.partitionKey().stream()
-                .map(column -> quoteName(column.name()))
+                .map(column -> quoteAlways(column.name()))
                 .collect(Collectors.joining(", ", "token(", ")"));
-        return "SELECT %s FROM %s.%s WHERE %s >= ? AND %s <= ?"
+        return "SELECT %s FROM %s.%s WHERE %s >= ? AND %s <= ?%s%s"
                 .formatted(
-                        Stream.concat(columns.stream().map(column -> quoteName(column.name())), ttls)
+                        Stream.concat(columns.stream().map(column -> quoteAlways(column.name())), ttls)
                                 .collect(Collectors.joining(", ")),
-                        quoteName(keyspace),
-                        quoteName(layout.table().name()),
+                        quoteAlways(keyspace),
+                        quoteAlways(layout.table().name()),
                         token,
-                        token);
+                        token,
+                        relations.stream()
+                                .map(relation -> " AND %s %c ?"
+                                        .formatted(quoteAlways(relation.column().name()), relation.operator()))
+                                .collect(Collectors.joining()),
+                        relations.isEmpty() ? "" : " ALLOW FILTERING");
+    }
+
+    /**
+     * Whether Rondo can change a bound partition key, by sorting a nested set or map, or by taking a nested empty timestamp for null. Cassandra hashes
+     * such a key as it is bound.
+     */
+    public boolean normalizesPartitionKeys() {
+        return layout.partitionKey().stream()
+                .flatMap(column -> column.type().getSubtypes().stream())
+                .anyMatch(subtype -> subtype.contains(
+                        type -> type instanceof SetType || type instanceof MapType || type == NativeType.TIMESTAMP));
+    }
+
+    TableLayout getLayout() {
+        return layout;
+    }
+
+    long getToken(byte[] @Nullable [] values) {
+        return Murmur3Partitioner.getToken(serializePartitionKey(values));
     }
 
     /** The key of the stored row for {@code values}, which is the static one if they have no clustering values. */
     public byte[] createKey(byte[] @Nullable [] values) {
         int partitionLength = layout.partitionKey().size();
-        List<byte[]> partitionKey = new ArrayList<>(partitionLength);
         for (int position = 0; position < partitionLength; position++) {
-            partitionKey.add(requireNonNull(values[position]));
+            checkKeyValue(columns.get(position), requireNonNull(values[position]));
         }
-        ByteWriter key = Partition.startRowKey(layout.table().id(), Partition.serializeKey(partitionKey));
+        ByteWriter key = Partition.startRowKey(layout.table().id(), serializePartitionKey(values));
         boolean isStatic = keyLength > partitionLength && values[partitionLength] == null;
         key.writeRaw((isStatic ? Slice.STATIC_ROW : Slice.ALL_ROWS).start());
         for (int position = partitionLength; position < keyLength && !isStatic; position++) {
@@ -97,6 +125,22 @@ public final class SourceTable {
             Slice.writeClusteringValue(column, column.type().normalize(requireNonNull(values[position])), key);
         }
         return Writers.releaseToArray(key);
+    }
+
+    /** No statement could name the row, and its normalized key has another token. */
+    private static void checkKeyValue(Column column, byte[] value) {
+        if (!(column.type() instanceof NativeType)
+                && !Arrays.equals(column.type().normalize(value), value)) {
+            throw invalid(
+                    "Partition key column " + quoteName(column.name())
+                            + " has an unsorted set or map, or an empty timestamp, so Rondo would name another partition by it");
+        }
+    }
+
+    private byte[] serializePartitionKey(byte[] @Nullable [] values) {
+        return Partition.serializeKey(IntStream.range(0, layout.partitionKey().size())
+                .mapToObj(position -> requireNonNull(values[position]))
+                .toList());
     }
 
     /** The primary key in {@code values}, as relations. An invalid value is shown as a blob. */
@@ -126,7 +170,7 @@ public final class SourceTable {
      *
      * @param writeMicros the cluster time from which their remaining TTLs count
      */
-    List<Row> convertRows(List<byte[] @Nullable []> sourceRows, long writeMicros) {
+    public List<Row> convertRows(List<byte[] @Nullable []> sourceRows, long writeMicros) {
         List<Row> rows = new ArrayList<>(sourceRows.size());
         RowEncoder encoder = new RowEncoder();
         Partition lastPartition = null;

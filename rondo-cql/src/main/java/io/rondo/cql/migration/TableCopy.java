@@ -49,7 +49,7 @@ final class TableCopy {
     private final Map<Long, CompletableFuture<?>> copiesForScans = new ConcurrentHashMap<>();
 
     private volatile Table table;
-    private volatile int pageSize = IntervalCopy.FIRST_PAGE_SIZE;
+    private volatile int pageSize = SourceScan.FIRST_PAGE_SIZE;
     private volatile boolean hasReadSource;
     private volatile String lastError = "";
 

@@ -71,7 +71,8 @@ public final class RequestProcessor {
                         clock,
                         host.random(),
                         executor,
-                        host.lowPriority().getDataScheduler().createExecutor())),
+                        host.lowPriority().getDataScheduler().createExecutor(),
+                        ReadBudget.createDefault(executor))),
                 ReadBudget.createDefault(executor),
                 new WorkingMemory(Runtime.getRuntime().maxMemory()),
                 new ResendGuard(

@@ -26,7 +26,12 @@ public final class Identifiers {
     public static String quoteName(String name) {
         boolean isPlain = LOWER_CASE_WORD.matcher(name).matches()
                 && !isReserved(new CqlLexer(CharStreams.fromString(name)).nextToken());
-        return isPlain ? name : '"' + name.replace("\"", "\"\"") + '"';
+        return isPlain ? name : quoteAlways(name);
+    }
+
+    /** The CQL text of {@code name} for Cassandra, which reserves other words. */
+    public static String quoteAlways(String name) {
+        return '"' + name.replace("\"", "\"\"") + '"';
     }
 
     /** The string literal for {@code text}. */

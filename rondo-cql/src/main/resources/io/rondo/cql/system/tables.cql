@@ -104,7 +104,8 @@ CREATE TABLE system_views.migration_sources (
     PRIMARY KEY (keyspace_name, table_name));
 
 CREATE TABLE system_views.migrations (
-    keyspace_name text, table_name text, estimated_rows bigint, is_complete boolean, percent int,
+    keyspace_name text, table_name text, consistency text, driver_config text, estimated_rows bigint, is_complete boolean,
+    percent int, rows_per_second int, source_keyspace text,
     PRIMARY KEY (keyspace_name, table_name));
 
 CREATE TABLE system_views.queries (

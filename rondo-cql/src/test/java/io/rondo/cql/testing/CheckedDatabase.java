@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.rondo.cql.command.Commands;
 import io.rondo.cql.command.ReclaimCommand;
 import io.rondo.cql.index.IndexCommands;
+import io.rondo.cql.migration.ImportCommand;
 import io.rondo.cql.reclaim.CqlExpiryRules;
 import io.rondo.cql.reclaim.GarbageFilter;
 import io.rondo.cql.reclaim.LocalExpiry;
@@ -256,7 +257,8 @@ public final class CheckedDatabase implements Database, Clock, LocalExpiry.Repli
         Runnable action = beforeNextCommand;
         beforeNextCommand = () -> {};
         action.run();
-        Command command = IndexCommands.extendDecoder(Commands::decode).decode(submitted.encode());
+        Command command = ImportCommand.extendDecoder(IndexCommands.extendDecoder(Commands::decode))
+                .decode(submitted.encode());
         commands.add(command);
         assertThat(command.getTokens())
                 .isEqualTo(submitted.getTokens())

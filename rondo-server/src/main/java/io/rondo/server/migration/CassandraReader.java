@@ -5,16 +5,22 @@ import static java.util.Objects.requireNonNull;
 import com.datastax.oss.driver.api.core.CqlSession;
 import com.datastax.oss.driver.api.core.CqlSessionBuilder;
 import com.datastax.oss.driver.api.core.DefaultConsistencyLevel;
+import com.datastax.oss.driver.api.core.DriverTimeoutException;
+import com.datastax.oss.driver.api.core.connection.FrameTooLongException;
 import com.datastax.oss.driver.api.core.cql.AsyncResultSet;
 import com.datastax.oss.driver.api.core.cql.Row;
 import com.datastax.oss.driver.api.core.cql.SimpleStatement;
 import com.datastax.oss.driver.api.core.data.ByteUtils;
+import com.datastax.oss.driver.api.core.servererrors.ReadFailureException;
+import com.datastax.oss.driver.api.core.servererrors.ReadTimeoutException;
 import com.datastax.oss.driver.internal.core.config.typesafe.DefaultDriverConfigLoader;
 import com.typesafe.config.Config;
 import com.typesafe.config.ConfigFactory;
 import com.typesafe.config.ConfigParseOptions;
 import io.rondo.cql.migration.SourceReader;
+import io.rondo.cql.row.Limits;
 import io.rondo.cql.schema.Migration;
+import io.rondo.cql.schema.Table;
 import io.rondo.server.config.Addresses;
 import java.io.File;
 import java.net.InetSocketAddress;
@@ -35,6 +41,10 @@ public final class CassandraReader implements SourceReader {
     /** In driver.conf. A client waits for such a read, so it must not wait for a node that has stopped. */
     private static final String ON_DEMAND_PROFILE = "on-demand";
 
+    /** Cassandra limits a page only by rows. The driver discards a longer one, and any row that Rondo can store fits, with its static cells. */
+    private static final Config READER_SETTINGS = ConfigFactory.parseMap(Map.of(
+            "datastax-java-driver.advanced.protocol.max-frame-length", 2 * Limits.MAX_REQUEST_BYTES + (4 << 20)));
+
     /** Creating a session reads files and resolves names. */
     private final Executor executor =
             task -> Thread.ofPlatform().name("migration-connect").daemon().start(task);
@@ -43,12 +53,18 @@ public final class CassandraReader implements SourceReader {
 
     /** The settings in the file of {@code source} take precedence. The session learns no schema, so it routes by no key. */
     public static CqlSessionBuilder createSessionBuilder(Migration.Source source) {
+        return createSessionBuilder(source, ConfigFactory.empty());
+    }
+
+    private static CqlSessionBuilder createSessionBuilder(Migration.Source source, Config fixedSettings) {
         String configPath = source.driverConfigPath();
-        Supplier<Config> config = () -> (configPath.isEmpty()
-                        ? ConfigFactory.empty()
-                        : ConfigFactory.parseFile(
-                                new File(configPath),
-                                ConfigParseOptions.defaults().setAllowMissing(false)))
+        Supplier<Config> config = () -> fixedSettings
+                .withFallback(
+                        configPath.isEmpty()
+                                ? ConfigFactory.empty()
+                                : ConfigFactory.parseFile(
+                                        new File(configPath),
+                                        ConfigParseOptions.defaults().setAllowMissing(false)))
                 .withFallback(ConfigFactory.parseResources(CassandraReader.class, "driver.conf"))
                 .withFallback(ConfigFactory.defaultReference())
                 .resolve()
@@ -77,19 +93,29 @@ public final class CassandraReader implements SourceReader {
     @Override
     public CompletableFuture<SourcePage> fetchPage(PageRequest request) {
         Migration migration = requireNonNull(request.table().migration());
+        // Preparing the query would wait for a node that has stopped, whenever the driver's weak cache has lost it.
+        Object[] values = Stream.concat(
+                        Stream.of(request.firstToken(), request.lastToken()),
+                        request.relations().stream().map(relation -> ByteBuffer.wrap(relation.value())))
+                .toArray();
+        SimpleStatement query = SimpleStatement.newInstance(request.query(), values)
+                .setIdempotent(true)
+                .setConsistencyLevel(DefaultConsistencyLevel.valueOf(migration.consistency()))
+                .setExecutionProfileName(request.firstToken() == request.lastToken() ? ON_DEMAND_PROFILE : null)
+                .setPageSize(request.pageSize())
+                .setPagingState(request.pagingState() == null ? null : ByteBuffer.wrap(request.pagingState()));
         return getSession(migration.source())
-                .thenCompose(session -> session.prepareAsync(
-                                SimpleStatement.newInstance(request.query()).setIdempotent(true))
-                        .thenCompose(query -> session.executeAsync(query.bind(request.firstToken(), request.lastToken())
-                                .setConsistencyLevel(DefaultConsistencyLevel.valueOf(migration.consistency()))
-                                .setExecutionProfileName(
-                                        request.firstToken() == request.lastToken() ? ON_DEMAND_PROFILE : null)
-                                .setPageSize(request.pageSize())
-                                .setPagingState(
-                                        request.pagingState() == null
-                                                ? null
-                                                : ByteBuffer.wrap(request.pagingState())))))
+                .thenCompose(session -> session.executeAsync(query)
+                        .exceptionallyCompose(error -> CompletableFuture.failedFuture(
+                                mayBeTooLarge(error) ? new RequestTooLargeException(error) : error)))
                 .thenApply(CassandraReader::toPage);
+    }
+
+    @Override
+    public CompletableFuture<List<Migration.WriteCount>> fetchWriteCounts(Table table) {
+        Migration migration = requireNonNull(table.migration());
+        return getSession(migration.source())
+                .thenCompose(session -> WriteCounts.fetchCounts(session, migration.keyspace(), table.name()));
     }
 
     @Override
@@ -109,7 +135,17 @@ public final class CassandraReader implements SourceReader {
                 (_, session) -> session != null && !session.isCompletedExceptionally()
                         ? session
                         : CompletableFuture.supplyAsync(
-                                () -> createSessionBuilder(source).build(), executor));
+                                () -> createSessionBuilder(source, READER_SETTINGS)
+                                        .build(),
+                                executor));
+    }
+
+    /** Protocol v4 does not say why a replica has failed. */
+    private static boolean mayBeTooLarge(Throwable error) {
+        return error instanceof ReadFailureException
+                || error instanceof ReadTimeoutException
+                || error instanceof DriverTimeoutException
+                || error instanceof FrameTooLongException;
     }
 
     private static SourcePage toPage(AsyncResultSet result) {

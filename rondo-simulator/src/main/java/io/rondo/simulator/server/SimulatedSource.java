@@ -3,6 +3,7 @@ package io.rondo.simulator.server;
 import io.rondo.cql.Murmur3Partitioner;
 import io.rondo.cql.migration.SourceReader;
 import io.rondo.cql.schema.Migration;
+import io.rondo.cql.schema.Table;
 import io.rondo.cql.type.Values;
 import io.rondo.simulator.cluster.NodeProcess;
 import io.rondo.simulator.core.Environment;
@@ -54,6 +55,11 @@ public final class SimulatedSource {
                     }
                 });
                 return page;
+            }
+
+            @Override
+            public CompletableFuture<List<Migration.WriteCount>> fetchWriteCounts(Table table) {
+                return CompletableFuture.completedFuture(List.of());
             }
 
             @Override

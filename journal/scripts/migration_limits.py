@@ -1,0 +1,130 @@
+"""Usage: migration_limits.py RONDO_LAUNCHER CASSANDRA_HOST RONDO_HOST [CASE...]
+
+Migrates keyspaces with tombstones, large rows, rows that Rondo cannot store, and writes after the start. Both clusters must run, Cassandra 5 with
+one node in dc1 and its default tombstone_failure_threshold. Each case prints its name if it passes.
+"""
+import json
+import subprocess
+import sys
+import time
+
+from cassandra.cluster import Cluster
+from cassandra.concurrent import execute_concurrent_with_args
+from cassandra.query import SimpleStatement
+from cassandra.util import uuid_from_time
+
+launcher, source_host, rondo_host = sys.argv[1:4]
+source, rondo = (Cluster([host], protocol_version=4).connect() for host in (source_host, rondo_host))
+source.default_timeout = rondo.default_timeout = 60
+
+
+def create_keyspace(name, *tables):
+    for session in source, rondo:
+        session.execute(f"DROP KEYSPACE IF EXISTS {name}")
+    source.execute(f"CREATE KEYSPACE {name} WITH replication = {{'class': 'NetworkTopologyStrategy', 'dc1': 1}}")
+    source.set_keyspace(name)
+    for table in tables:
+        source.execute("CREATE TABLE " + table)
+
+
+def execute_all(cql, parameters, concurrency=2):
+    execute_concurrent_with_args(source, source.prepare(cql), parameters, concurrency=concurrency)
+
+
+def run_migrate(command, *options):
+    result = subprocess.run([launcher, "migrate", command, "--source", source_host, "--host", rondo_host, "--keyspace", source.keyspace, *options],
+                            stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, timeout=300)
+    return result.returncode, result.stdout
+
+
+def require_success(command, *options):
+    exit_code, output = run_migrate(command, *options)
+    assert exit_code == 0, output
+    return output
+
+
+def wait_for_status(condition):
+    deadline = time.monotonic() + 180
+    while not condition(status := json.loads(require_success("status", "--json"))):
+        assert time.monotonic() < deadline, status
+    return status
+
+
+def select_copied(columns, table):
+    return [tuple(row) for row in rondo.execute(SimpleStatement(f"SELECT {columns} FROM {source.keyspace}.{table}", fetch_size=100))]
+
+
+def check_tombstones():
+    create_keyspace("tombstones", "letters (owner int, box text, id timeuuid, title text STATIC, PRIMARY KEY (owner, box, id))"
+                    " WITH CLUSTERING ORDER BY (box ASC, id DESC)", "sessions (owner int, id int, PRIMARY KEY (owner, id))")
+    ids = [uuid_from_time(1_700_000_000 + index, 1, 1) for index in range(210_000)]
+    execute_all("DELETE FROM letters WHERE owner = 1 AND box = 'in' AND id IN ?", [(ids[start:start + 500],) for start in range(0, len(ids), 500)])
+    live_rows = [("in", ids[105_000]), ("sent", ids[0])]
+    execute_all("INSERT INTO letters (owner, box, id, title) VALUES (1, ?, ?, 'king')", live_rows)
+    require_success("start", "--check")
+    require_success("start")
+    wait_for_status(lambda status: status["is_complete"])
+    assert select_copied("box, id, title", "letters") == [(*row, "king") for row in live_rows]
+
+
+def check_large_rows():
+    create_keyspace("large_rows", "replays (player int, id int, a blob, b blob, c blob, d blob, PRIMARY KEY (player, id))")
+    execute_all("INSERT INTO replays (player, id) VALUES (?, 0)", [(player,) for player in range(100, 5000)], 32)
+    for column in "abcd":
+        execute_all(f"UPDATE replays SET {column} = ? WHERE player = ? AND id = ?",
+                    [(b"x" * 3_900_000, player, index) for player in range(4) for index in range(3)], 1)
+    require_success("start", "--check")
+    require_success("start")
+    wait_for_status(lambda status: status["is_complete"])
+    assert len(select_copied("player", "replays")) == 4900 + 12
+
+
+def check_unsorted_key():
+    create_keyspace("unsorted", "deals (id frozen<tuple<text, frozen<set<int>>>> PRIMARY KEY, owner text)")
+    execute_all("INSERT INTO deals (id, owner) VALUES (?, 'alice')", [(("trade", [20, 3]),), (("gift", [3, 20]),)])
+    for options in ["--check"], []:
+        exit_code, output = run_migrate("start", *options)
+        assert exit_code != 0 and "unsorted set" in output and "trade" in output and "gift" not in output, output
+    assert not list(rondo.execute("SELECT * FROM system_schema.keyspaces WHERE keyspace_name = 'unsorted'"))
+
+
+def check_deleted_partition():
+    create_keyspace("deleted", "letters (owner int, id int, size int, PRIMARY KEY (owner, id))")
+    execute_all("INSERT INTO letters (owner, id, size) VALUES (1, ?, 1)", [(index,) for index in range(12_000)], 32)
+    source.execute("INSERT INTO letters (owner, id, size) VALUES (1, 12000, blobAsInt(0x))")
+    exit_code, output = run_migrate("start", "--check")
+    print("--check:", exit_code, output)
+    require_success("start", "--no-write-check")
+    wait_for_status(lambda status: "id = 12000" in str(status["errors"]))
+    source.execute("DELETE FROM letters WHERE owner = 1")
+    wait_for_status(lambda status: status["is_complete"])
+    row_count = len(select_copied("id", "letters"))
+    assert row_count == 0, row_count
+    assert exit_code != 0 and "id = 12000" in output, output
+
+
+def check_later_writes():
+    names = ["plain", "deleted", "conditional", "unchanged"]
+    create_keyspace("later", *(f"{name} (id int PRIMARY KEY, coins int)" for name in names), "counted (id int PRIMARY KEY, coins counter)")
+    for name in names + ["counted"]:
+        execute_all(f"UPDATE {name} SET coins {'+=' if name == 'counted' else '='} 1 WHERE id = ?", [(index,) for index in range(1000)], 32)
+    require_success("start", "--rows-per-second", "8")
+    for name in names + ["counted"]:
+        rondo.execute(f"SELECT * FROM later.{name} WHERE id = 1")
+    for write in ("UPDATE plain SET coins = 2 WHERE id = 1", "DELETE FROM deleted WHERE id = 1",
+                  "UPDATE conditional SET coins = 2 WHERE id = 1 IF coins = 1", "UPDATE counted SET coins += 1 WHERE id = 1"):
+        source.execute(write)
+    require_success("start", "--resume", "--rows-per-second", "0")
+    changed_names = {"plain", "deleted", "conditional", "counted"}
+    status = wait_for_status(lambda status: status["is_complete"] or all(
+        f"table {name}: Cassandra has taken writes" in str(status["errors"]) for name in changed_names))
+    assert {table["table"] for table in status["tables"] if not table["is_complete"]} >= changed_names, status
+    wait_for_status(lambda status: {table["table"] for table in status["tables"] if not table["is_complete"]} == changed_names)
+    require_success("start", "--resume", "--no-write-check")
+    require_success("status", "--wait")
+
+
+for case in check_later_writes, check_unsorted_key, check_deleted_partition, check_tombstones, check_large_rows:
+    if len(sys.argv) == 4 or case.__name__ in sys.argv[4:]:
+        case()
+        print(case.__name__, flush=True)

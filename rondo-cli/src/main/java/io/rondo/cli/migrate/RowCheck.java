@@ -1,0 +1,112 @@
+package io.rondo.cli.migrate;
+
+import static java.util.Objects.requireNonNull;
+
+import io.rondo.cli.CommandException;
+import io.rondo.cql.CqlException;
+import io.rondo.cql.migration.SourceReader;
+import io.rondo.cql.migration.SourceScan;
+import io.rondo.cql.migration.SourceTable;
+import io.rondo.cql.schema.Table;
+import io.rondo.protocol.ring.Ranges;
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
+
+/** Reads a table of the source as the nodes will, and names the rows that would stop its copy. */
+final class RowCheck {
+    static final Ranges INTERVALS = new Ranges(64);
+
+    private static final int THREAD_COUNT = 4;
+    private static final int MAX_LISTED_COUNT = 100;
+    private static final Duration REPORT_INTERVAL = Duration.ofSeconds(5);
+
+    private final SourceReader reader;
+    private final Table table;
+    private final SourceTable sourceTable;
+    private final int maxRowsPerSecond;
+
+    /** @param table has the migration that the nodes will get */
+    RowCheck(SourceReader reader, Table table) {
+        this.reader = reader;
+        this.table = table;
+        sourceTable = new SourceTable(table);
+        maxRowsPerSecond = requireNonNull(table.migration()).maxRowsPerSecond();
+    }
+
+    /** Returns the first {@link #MAX_LISTED_COUNT} problems. */
+    List<String> findProblems(PrintWriter progress) throws InterruptedException {
+        ExecutorService executor = Executors.newFixedThreadPool(THREAD_COUNT);
+        try {
+            List<Future<List<String>>> futures = IntStream.range(0, INTERVALS.dataRangeCount())
+                    .mapToObj(index -> executor.submit(() -> checkInterval(index)))
+                    .toList();
+            List<String> problems = new ArrayList<>();
+            long reportNanos = System.nanoTime();
+            for (int index = 0; index < futures.size() && problems.size() < MAX_LISTED_COUNT; index++) {
+                problems.addAll(futures.get(index).get());
+                if (System.nanoTime() - reportNanos > REPORT_INTERVAL.toNanos()) {
+                    reportNanos = System.nanoTime();
+                    progress.printf("Table %s: %d%% read%n", table.name(), 100 * (index + 1) / futures.size());
+                }
+            }
+            return problems.stream()
+                    .limit(MAX_LISTED_COUNT)
+                    .map(problem -> "table " + table.name() + ": " + problem)
+                    .toList();
+        } catch (ExecutionException e) {
+            throw new CommandException(
+                    "cannot read table " + table.name() + ": "
+                            + requireNonNull(e.getCause()).getMessage(),
+                    e);
+        } finally {
+            executor.shutdownNow();
+        }
+    }
+
+    private List<String> checkInterval(int index) throws InterruptedException, ExecutionException {
+        SourceScan scan = new SourceScan(
+                sourceTable, INTERVALS.getFirstToken(index), INTERVALS.getLastToken(index), SourceScan.FIRST_PAGE_SIZE);
+        List<String> problems = new ArrayList<>();
+        try {
+            while (!scan.isComplete() && problems.size() < MAX_LISTED_COUNT) {
+                checkPage(scan, problems);
+            }
+        } catch (CqlException e) {
+            problems.add(e.getMessage());
+        }
+        return problems;
+    }
+
+    private void checkPage(SourceScan scan, List<String> problems) throws InterruptedException, ExecutionException {
+        int maxPageSize = maxRowsPerSecond == 0 ? Integer.MAX_VALUE : Math.max(1, maxRowsPerSecond / THREAD_COUNT);
+        SourceReader.SourcePage page;
+        try {
+            page = reader.fetchPage(scan.createRequest(table, maxPageSize)).get();
+        } catch (ExecutionException e) {
+            if (!(e.getCause() instanceof SourceReader.RequestTooLargeException error)) {
+                throw e;
+            }
+            scan.reduceRequest(error);
+            return;
+        }
+        for (int index = 0; index < page.rows().size(); index++) {
+            try {
+                sourceTable.convertRows(page.rows().subList(index, index + 1), 0);
+            } catch (CqlException e) {
+                problems.add(e.getMessage());
+            }
+        }
+        scan.recordPage(page);
+        if (maxRowsPerSecond > 0) {
+            Thread.sleep(
+                    Duration.ofSeconds((long) page.rows().size() * THREAD_COUNT).dividedBy(maxRowsPerSecond));
+        }
+    }
+}
