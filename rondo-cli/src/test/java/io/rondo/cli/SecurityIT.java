@@ -13,6 +13,7 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.rondo.cli.api.AdminClient;
 import io.rondo.server.config.Addresses;
 import io.rondo.server.security.CertificateSummary;
+import io.rondo.server.security.ServerNameVerifier;
 import io.rondo.server.security.TlsContexts;
 import java.io.File;
 import java.io.IOException;
@@ -249,6 +250,34 @@ class SecurityIT {
         } finally {
             Files.writeString(keyFile, key);
         }
+    }
+
+    @Test
+    void certificateOfAnotherNodeIsNotLoaded() throws Exception {
+        Path nodeDirectory = adminDirectory.resolveSibling(cluster.getHost(1));
+        Path savedDirectory = directory.resolve("saved");
+        FileUtils.copyDirectory(nodeDirectory.toFile(), savedDirectory.toFile());
+        try {
+            FileUtils.copyDirectory(
+                    adminDirectory.resolveSibling(cluster.getHost(2)).toFile(), nodeDirectory.toFile());
+
+            awaitLogLine(1, "Keeping the previous certificate.*none of which is or resolves to " + cluster.getHost(1));
+            assertThat(getAnonymously("/metrics")).isEqualTo(200);
+        } finally {
+            FileUtils.copyDirectory(savedDirectory.toFile(), nodeDirectory.toFile());
+        }
+    }
+
+    @Test
+    void renewalKeepsTheOtherNamesOfAHost() throws Exception {
+        Path output = directory.resolve("renewed");
+        for (String host : List.of("node.invalid+127.0.0.9", "node.invalid")) {
+            TestCluster.runSuccessfully(
+                    "admin", "certificates", "--renew", "--hosts", host, "--output-directory", output.toString());
+        }
+
+        assertThat(ServerNameVerifier.readNamesAndAddresses(output.resolve("node.invalid/tls.crt")))
+                .containsExactly("node.invalid", "127.0.0.9");
     }
 
     @Test

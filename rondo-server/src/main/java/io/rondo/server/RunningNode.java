@@ -150,7 +150,11 @@ final class RunningNode implements MembershipListener, AdministeredNode {
         controlLoop = loops.getControlLoop();
         tls = config.tlsDirectory() == null
                 ? null
-                : new NodeTls(config.tlsDirectory(), this::getCertificateInstant, this::getRevokedSerialNumbers);
+                : new NodeTls(
+                        config.tlsDirectory(),
+                        config.getDescriptor().address().host(),
+                        this::getCertificateInstant,
+                        this::getRevokedSerialNumbers);
         currentSettings = new CurrentSettings(config.liveSettings());
         faults = new FaultInjector(
                 config.faultFile(), config.getDescriptor().address().host());

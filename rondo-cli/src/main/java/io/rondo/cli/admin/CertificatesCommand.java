@@ -3,6 +3,7 @@ package io.rondo.cli.admin;
 import io.netty.util.NetUtil;
 import io.rondo.cli.CommandException;
 import io.rondo.server.security.CertificateSummary;
+import io.rondo.server.security.ServerNameVerifier;
 import io.rondo.server.security.TlsContexts;
 import io.rondo.storage.DurableFiles;
 import java.io.IOException;
@@ -57,7 +58,8 @@ public final class CertificatesCommand implements Callable<Integer> {
 
     @Option(
             names = "--renew",
-            description = "Replace the keys and certificates of these hosts, which may include 'admin'.")
+            description =
+                    "Replace the keys and certificates of these hosts, which may include 'admin'. A host without '+' keeps its other names.")
     private boolean isRenewal;
 
     @Spec
@@ -104,6 +106,9 @@ public final class CertificatesCommand implements Callable<Integer> {
                     output.accept("Replacing " + certificateFile
                             + "; once it is out of use, run: rondo admin revoke --serial "
                             + CertificateSummary.read(certificateFile).serialNumber());
+                    if (entry.getValue().size() == 1) {
+                        entry.getValue().addAll(ServerNameVerifier.readNamesAndAddresses(certificateFile));
+                    }
                 }
                 if (isRenewed || !DurableFiles.exists(directory)) {
                     authority.issue(directory, entry.getKey(), entry.getValue(), Duration.ofDays(validityDays));

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.math.BigInteger;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.security.cert.CertificateException;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.Set;
@@ -28,6 +29,7 @@ public final class NodeTls {
     private static final Logger LOGGER = LoggerFactory.getLogger(NodeTls.class);
     private static final long POLL_INTERVAL_SECONDS = 1;
 
+    private final String ownHost;
     private final InstantSource fallbackClock;
     private final Supplier<Set<BigInteger>> revokedSerialNumbers;
     private final RevocationCheck revocationCheck;
@@ -44,9 +46,14 @@ public final class NodeTls {
     private TlsFiles loadedFiles;
     private @Nullable String lastReloadFailure;
 
-    /** @param fallbackClock gives the date for a certificate that is invalid by the wall clock */
-    public NodeTls(Path directory, InstantSource fallbackClock, Supplier<Set<BigInteger>> revokedSerialNumbers)
+    /**
+     * @param ownHost the address at which peers connect to this node
+     * @param fallbackClock gives the date for a certificate that is invalid by the wall clock
+     */
+    public NodeTls(
+            Path directory, String ownHost, InstantSource fallbackClock, Supplier<Set<BigInteger>> revokedSerialNumbers)
             throws IOException {
+        this.ownHost = ownHost;
         this.fallbackClock = fallbackClock;
         this.revokedSerialNumbers = revokedSerialNumbers;
         revocationCheck = new RevocationCheck(revokedSerialNumbers);
@@ -135,6 +142,7 @@ public final class NodeTls {
     private void installFiles(TlsFiles files) throws IOException {
         TlsContexts loaded = TlsContexts.create(files, fallbackClock, revocationCheck, nameVerifier);
         loaded.checkOwnCertificate(files);
+        checkOwnName(files);
         contexts = loaded;
         if (!files.authority().equals(loadedFiles.authority())) {
             guardsWithCertificates.forEach(guard -> guard.closeUnlessTrusted(loaded.trustManager()));
@@ -146,6 +154,19 @@ public final class NodeTls {
                 loaded.certificate().serialNumber(),
                 Instant.ofEpochSecond(loaded.certificate().expirySeconds()));
         logExpiryWarning();
+    }
+
+    private void checkOwnName(TlsFiles files) throws IOException {
+        try {
+            nameVerifier.checkReplacement(
+                    TlsFiles.parseCertificates(loadedFiles.certificate(), TlsContexts.CERTIFICATE_FILE)
+                            .getFirst(),
+                    TlsFiles.parseCertificates(files.certificate(), TlsContexts.CERTIFICATE_FILE)
+                            .getFirst(),
+                    ownHost);
+        } catch (CertificateException e) {
+            throw new IOException("peers would refuse " + TlsContexts.CERTIFICATE_FILE + ": " + e.getMessage(), e);
+        }
     }
 
     private void logExpiryWarning() {

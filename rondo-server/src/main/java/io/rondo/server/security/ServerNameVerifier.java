@@ -2,8 +2,12 @@ package io.rondo.server.security;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.netty.util.NetUtil;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.util.Collection;
@@ -64,8 +68,30 @@ public final class ServerNameVerifier implements HostnameVerifier {
                         || (!names.isEmpty() && awaitLookup(new Lookup(names, address)));
         if (!isMatch) {
             throw new CertificateException("the certificate is for %s, none of which is or resolves to %s"
-                    .formatted(Stream.concat(names.stream(), addresses.stream()).toList(), host));
+                    .formatted(listNamesAndAddresses(certificate), host));
         }
+    }
+
+    /** Throws unless peers accept {@code replacement} at {@code host}. One that keeps all names of {@code current} needs no lookup. */
+    void checkReplacement(X509Certificate current, X509Certificate replacement, String host)
+            throws CertificateException {
+        if (!listNamesAndAddresses(replacement).containsAll(listNamesAndAddresses(current))) {
+            checkServer(replacement, host, List.of());
+        }
+    }
+
+    /** The DNS names of {@code certificate}, and then its IP addresses. */
+    static List<String> listNamesAndAddresses(X509Certificate certificate) throws CertificateException {
+        return Stream.concat(
+                        listDnsNames(certificate).stream(), listAlternativeNames(certificate, IP_ADDRESS_TAG).stream())
+                .toList();
+    }
+
+    /** The DNS names and IP addresses of the first certificate in a PEM file. */
+    public static List<String> readNamesAndAddresses(Path file) throws IOException, CertificateException {
+        return listNamesAndAddresses(
+                TlsFiles.parseCertificates(Files.readString(file, StandardCharsets.ISO_8859_1), file.toString())
+                        .getFirst());
     }
 
     static List<String> listDnsNames(X509Certificate certificate) throws CertificateException {
