@@ -86,6 +86,14 @@ class MigrateIT {
                         .hasSize(3)
                         .allMatch(node -> node.getOpenConnections() > 0);
             }
+
+            runCql(source.hosts(), """
+                    CREATE KEYSPACE old WITH replication = {'class': 'NetworkTopologyStrategy'};
+                    CREATE TABLE old.items (id int PRIMARY KEY)""");
+            assertThat(runMigrate("start --no-write-check --source %s --host %1$s --source-keyspace old --keyspace game"
+                                    .formatted(source.hosts()))
+                            .out())
+                    .contains("takes requests on 1 tables");
         }
     }
 

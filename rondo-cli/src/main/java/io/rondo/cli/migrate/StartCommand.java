@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 import com.datastax.oss.driver.api.core.CqlSession;
 import com.datastax.oss.driver.api.core.DriverException;
 import com.datastax.oss.driver.api.core.cql.Row;
+import com.datastax.oss.driver.api.core.loadbalancing.NodeDistance;
 import com.typesafe.config.ConfigException;
 import io.rondo.cli.CommandException;
 import io.rondo.cli.Poller;
@@ -259,9 +260,12 @@ final class StartCommand implements Callable<Integer> {
             writeCountsEntry = ", 'write_counts': '%s'"
                     .formatted(WriteCheck.fetchStartCounts(source, options.getSourceKeyspace(), tableName));
         }
+        // The driver infers its datacenter from the contact points, so they must share one.
         String hosts = Stream.concat(
                         Stream.of(options.getSource().hosts()),
-                        MigrateOptions.listConnectedNodes(source).stream().map(MigrateOptions::formatAddress))
+                        MigrateOptions.listConnectedNodes(source).stream()
+                                .filter(node -> node.getDistance() == NodeDistance.LOCAL)
+                                .map(MigrateOptions::formatAddress))
                 .limit(MAX_CONTACT_POINTS)
                 .collect(Collectors.joining(","));
         return "%s = {'source': %s, 'driver_config': %s, 'keyspace': %s, 'consistency': '%s', 'rows_per_second': %d%s}"
