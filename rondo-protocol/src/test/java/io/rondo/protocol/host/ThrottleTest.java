@@ -5,6 +5,7 @@ import static io.rondo.protocol.message.CopyPriority.REPAIR;
 import static io.rondo.protocol.message.CopyPriority.URGENT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rondo.testing.KnownBug;
 import org.junit.jupiter.api.Test;
 
 class ThrottleTest {
@@ -23,6 +24,17 @@ class ThrottleTest {
         throttle.reserve(1_000, MOVE, 0);
         assertThat(throttle.reserve(1_000, MOVE, 1_000_000)).isZero();
         assertThat(throttle.reserve(1_000, MOVE, 1_000_000)).isEqualTo(1_000);
+    }
+
+    @Test
+    void higherRateShortensTheWaitForEarlierChunks() {
+        throttle.reserve(1_000, MOVE, 0);
+        throttle.reserve(100_000_000, MOVE, 0);
+
+        throttle.setRate(1_000_000_000);
+
+        KnownBug.expectFailure(
+                "U264", () -> assertThat(throttle.reserve(1_000, MOVE, 0)).isLessThanOrEqualTo(100_001));
     }
 
     @Test
