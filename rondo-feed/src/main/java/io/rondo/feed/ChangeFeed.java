@@ -239,22 +239,12 @@ public final class ChangeFeed implements AutoCloseable {
                 .orElse(windows.getLast());
     }
 
-    /** Starts as early as it can, because a write can follow the drop of its table. Retention may be deleting the objects before the cursor. */
+    /**
+     * Starts as early as it can, because a write can follow the drop of its table. Retention deletes a base copy before its log, so if the listing of
+     * the log lacks a deleted part, this read fails, and {@link #open} starts again.
+     */
     private SchemaLog openSchemaLog(Catalog catalog) throws IOException, InterruptedException {
-        Window window = findWindow(catalog);
-        long requiredMicros = Math.min(cursorMicros, window.lastMicros());
-        try {
-            SchemaLog opened = readSchemaLog(catalog, window.firstMicros());
-            if (opened.getEndMicros() >= requiredMicros) {
-                return opened;
-            }
-        } catch (UnreadableObjectException _) {
-            // If the cursor needs the object, the read below fails too.
-        }
-        return readSchemaLog(catalog, Math.max(window.firstMicros(), requiredMicros));
-    }
-
-    private SchemaLog readSchemaLog(Catalog catalog, long pointMicros) throws IOException, InterruptedException {
+        long pointMicros = findWindow(catalog).firstMicros();
         MetadataSnapshot snapshot = MetadataSnapshot.read(archive, catalog, pointMicros);
         Optional<MetadataSnapshot> start =
                 pointMicros > cursorMicros ? snapshot.tryRewind(follower, cursorMicros) : Optional.of(snapshot);
