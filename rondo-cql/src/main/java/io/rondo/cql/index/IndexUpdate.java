@@ -12,7 +12,7 @@ import java.util.NavigableSet;
 
 /** Adds to the buffered writes of a command those of the entries of its rows. */
 final class IndexUpdate {
-    /** The distinct indexed values of one request, and the former owners of its unique values. */
+    /** The distinct indexed values of one request. Release 0.7.0 also counts the former owners of its unique values. */
     static final int MAX_INDEX_TOKENS = 2 * Limits.MAX_REQUEST_PARTITIONS;
 
     /** Bounds the result. Further stale entries remain until a query or the sweep of the index finds them. */
@@ -45,6 +45,8 @@ final class IndexUpdate {
         Limits.check(
                 "number of indexed values that the request writes",
                 editor.getNeededKeys().stream()
+                        .filter(key ->
+                                layouts.stream().anyMatch(layout -> layout.isEntryKey(key) || !layout.isRelease08()))
                         .mapToLong(Keys::getToken)
                         .distinct()
                         .count(),

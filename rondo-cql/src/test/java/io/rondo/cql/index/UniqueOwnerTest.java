@@ -35,6 +35,22 @@ class UniqueOwnerTest {
     }
 
     @Test
+    void formerOwnersDoNotCountAsWrittenValues() {
+        session.define("CREATE TABLE t (k int PRIMARY KEY, a int, b int)");
+        session.define("CREATE UNIQUE INDEX ON t (a)");
+        session.define("CREATE UNIQUE INDEX ON t (b)");
+        for (int firstKey = 0; firstKey <= 1024; firstKey += 1024) {
+            session.run(IntStream.range(firstKey, firstKey + 1024)
+                    .mapToObj(key ->
+                            "INSERT INTO t (k, a, b) VALUES (%d, %d, %<d) USING TTL 10;".formatted(key, key % 1024))
+                    .collect(Collectors.joining("", "BEGIN BATCH ", " APPLY BATCH")));
+
+            assertThat(session.run("SELECT k FROM t WHERE b = 0")).containsExactly(String.valueOf(firstKey));
+            database.advanceSeconds(11);
+        }
+    }
+
+    @Test
     void retainedEntryExpires() {
         createLease("holder");
 
