@@ -25,7 +25,7 @@ None is left that does not run the write. `isInEffect` (W230) and `isOverwritten
 | No match, and above the horizon | The entry of an earlier copy is either stored or below the horizon, which bounds driver timestamps and involves no clock. A Java resend has a higher timestamp, but its entry is dropped only once the response is acknowledged, or into the filter, or after a minute with 2.5 s added to the horizon. | The same for equal or lower timestamps. A higher one is judged by its measured delay. |
 | An equal exact fingerprint with a lower timestamp is ignored | The chunk's lead bounds the entry's timestamp, so the two differ. | The same. |
 | An equal write that is over a minute old is ignored | Only if the write's timestamp is also 2.5 s above that entry's bound. | The same. |
-| It changes no value | The rows are compared cell by cell. A write that starts a TTL also needs the next row's order. Its write time and its event in the feed do repeat. | The same. |
+| It changes no value | The rows are compared cell by cell. A write that starts a TTL also needs the next row's order, or a condition ([U321](bugs/U321-concurrent-lease-renewals-fail.md)). Its write time and its event in the feed do repeat. | The same. |
 | In order, and the witnesses report receipt | Every coordinator of an equal write is asked, not only the last. A resend follows a response that was not received. A late original has a lower timestamp than its resend, which the mark covers: colliding clock IDs or key hashes can only raise a mark's timestamp or restart it. | The hashes of the clock and of the row's version have 32 bits each. |
 | In order, with a condition | No driver resends a conditional write by default. | As above. |
 | A retry after a timeout | It was a first attempt, so no entry before the challenge is its copy. It is exempt from exactly those: `HistoryPosition` is a point in the token's execution order. | The driver still waited, but may not have handled the first response (W221). |

@@ -161,10 +161,12 @@ final class ChangeCheck {
 
     /** Whether the write starts a TTL, and may be a copy of a request that has already returned. */
     private boolean mayProlongTtl() {
-        return command.startsTtl()
-                && (isLate()
-                        || !(command.hasRelease07Rules()
-                                || (duplicate == null && equalWrite != null && isInOrder(equalWrite))));
+        return command.startsTtl() && (isLate() || !(command.hasRelease07Rules() || isNewRenewal()));
+    }
+
+    /** No driver with renewed timestamps resends a conditional write by default, so such a write needs no order. */
+    private boolean isNewRenewal() {
+        return duplicate == null && equalWrite != null && (write.hasConditions() || isInOrder(equalWrite));
     }
 
     /** Whether the rows are exactly as the duplicate left them. It rests on hashes, so only the rules of release 0.7.0 use it. */

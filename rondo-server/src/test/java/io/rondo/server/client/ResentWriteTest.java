@@ -1726,6 +1726,40 @@ class ResentWriteTest {
         }
     }
 
+    /** The retry is the same frame as the resend of that write after a loss of its connection, which its node has not yet noticed. */
+    @Test
+    void retrySucceedsAfterAnUnacknowledgedEqualWriteThatWasStampedSinceItsChallenge() throws IOException {
+        connectDriver(JAVA);
+        cluster.freezeClocks();
+        long timestamp = cluster.clusterMicros.getAsLong();
+        String write = "UPDATE ks.t SET v = CAST(now() AS text) WHERE k = 1";
+        try (RawClient idle = openConnection(2, JAVA, "client")) {
+            assertThat(send(idle, write, timestamp)).isInstanceOf(Result.class);
+            assertThat(send(healthy, write, timestamp + 5000)).isInstanceOf(ReadTimeout.class);
+            assertThat(sendWithDefaultRetry(idle, write, timestamp + 5500)).isInstanceOf(Result.class);
+
+            Message response = send(healthy, write, timestamp + 6000);
+
+            KnownBug.expectFailure("U322", () -> assertThat(response).isInstanceOf(Result.class));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {JAVA, GOCQL})
+    void conditionalRenewalOfATtlNeedsNoRetryAfterThatOfAnotherClient(String driverName) throws IOException {
+        connectDriver(driverName);
+        cluster.freezeClocks();
+        long timestamp = cluster.clusterMicros.getAsLong();
+        String renewal = "UPDATE ks.t USING TTL 60 SET v = 'a' WHERE k = 1 IF v = 'a'";
+        applyWrite(SET_A, timestamp);
+        applyWrite(renewal, timestamp + 1000);
+        try (RawClient other = openConnection(2, JAVA, "other")) {
+            assertThat(send(other, renewal, timestamp + 2000)).isInstanceOf(Rows.class);
+        }
+
+        assertThat(send(healthy, renewal, timestamp + 3000)).isInstanceOf(Rows.class);
+    }
+
     /** The second resend is the same frame as the retry of a new write that was taken for the first one. */
     @Test
     void secondOfTwoEqualResendsOfJavaUndoesNothing() throws Exception {
