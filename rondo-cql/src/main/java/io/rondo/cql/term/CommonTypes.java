@@ -65,6 +65,20 @@ public final class CommonTypes {
         return terms;
     }
 
+    /** As {@link #compileOperands}, for {@code subject IN elements}. A literal has the value that it has in an equality with {@code subject}. */
+    public static List<Term> compileListOperands(
+            TermCompiler compiler, Term subject, List<Expression> elements, String name) {
+        DataType type = subject.type();
+        List<Expression> typedElements = elements.stream()
+                .map(element -> element instanceof Expression.Literal
+                                && isNumeric(type)
+                                && widenForLiteral(type, element) == type
+                        ? new Expression.TypeHint(createTypeName(type), element)
+                        : element)
+                .toList();
+        return compileOperands(compiler, subject, typedElements, _ -> name, type);
+    }
+
     /** Whether the numeric {@code type} holds every value of {@code operand}, so that converting it first changes no result. */
     public static boolean holdsOperand(TermCompiler compiler, NativeType type, Expression operand) {
         return operand.containsName()
@@ -155,8 +169,11 @@ public final class CommonTypes {
             return compiler.compileInferred(operand, name, markerType);
         }
         // As the hint of a write, a numeric type would also apply to literals, and make an integer division exact.
-        TypeName typeName = new TypeName(new QualifiedName(null, markerType.toString()), List.of());
-        return compiler.compileInferred(addTypeHints(operand, typeName), name, null);
+        return compiler.compileInferred(addTypeHints(operand, createTypeName(markerType)), name, null);
+    }
+
+    private static TypeName createTypeName(DataType numericType) {
+        return new TypeName(new QualifiedName(null, numericType.toString()), List.of());
     }
 
     /** Gives {@code type} to the operands of arithmetic that have none of their own. */

@@ -61,8 +61,13 @@ record ColumnUpdate(Operation.Kind kind, ColumnPath target, Function<Bindings, O
                 false);
     }
 
-    /** Compiles an assignment. {@code a = a + x - y} becomes one update for each operator. */
-    static List<ColumnUpdate> compile(TermCompiler compiler, DataStatement.Assignment assignment) {
+    /**
+     * Compiles an assignment. {@code a = a + x - y} becomes one update for each operator.
+     *
+     * @param isRepeated whether the statement has another assignment of the target. Only such updates accumulate, so a wider operand is
+     *     then converted to the type of the target.
+     */
+    static List<ColumnUpdate> compile(TermCompiler compiler, DataStatement.Assignment assignment, boolean isRepeated) {
         ColumnPath target = ColumnPath.compile(compiler, assignment.target());
         if (target.key() != null && target.column().type() instanceof SetType) {
             throw invalid("An element of the set " + target.column().name() + " cannot be assigned");
@@ -70,7 +75,7 @@ record ColumnUpdate(Operation.Kind kind, ColumnPath target, Function<Bindings, O
         List<ColumnUpdate> updates = new ArrayList<>();
         if (target.key() == null
                 && assignment.value() instanceof Expression.Arithmetic
-                && isChain(compiler, target, assignment.value())) {
+                && isChain(compiler, target, assignment.value(), isRepeated)) {
             addSteps(compiler, target, assignment.value(), updates);
         } else if (target.type() == NativeType.COUNTER) {
             throw invalid("Counter column " + target.name() + " can only be incremented or decremented");
@@ -121,7 +126,7 @@ record ColumnUpdate(Operation.Kind kind, ColumnPath target, Function<Bindings, O
      * Whether {@code value} applies operators in turn to the target, or to a value of its type from a LET. Such a chain becomes
      * operations, which keep the other elements of a collection as they are, and which release 0.6.0 can execute.
      */
-    private static boolean isChain(TermCompiler compiler, ColumnPath target, Expression value) {
+    private static boolean isChain(TermCompiler compiler, ColumnPath target, Expression value, boolean isRepeated) {
         DataType type = target.type();
         if (!(value instanceof Expression.Arithmetic(Expression left, char operator, Expression right))) {
             return isTarget(target, value)
@@ -135,10 +140,11 @@ record ColumnUpdate(Operation.Kind kind, ColumnPath target, Function<Bindings, O
             return false;
         }
         if (type instanceof NativeType scalar && scalar.isNumeric() && scalar != NativeType.COUNTER) {
-            return isChain(compiler, target, left) && CommonTypes.holdsOperand(compiler, scalar, right);
+            return isChain(compiler, target, left, isRepeated)
+                    && (isRepeated || CommonTypes.holdsOperand(compiler, scalar, right));
         }
         return (type instanceof CollectionType && operator == '+' && isTarget(target, right))
-                || isChain(compiler, target, left);
+                || isChain(compiler, target, left, isRepeated);
     }
 
     private static boolean isTarget(ColumnPath target, Expression value) {

@@ -87,8 +87,7 @@ record ConditionCompiler(TermCompiler compiler, Lets lets, boolean isNullCompara
             return compileTest(left, name, operator, RightOperands.compile(compiler, relation, name, left.type()));
         }
         List<Term> terms = operator == Operator.IN
-                ? CommonTypes.compileOperands(
-                        compiler, left, ((Expression.ListLiteral) right).elements(), _ -> name, left.type())
+                ? CommonTypes.compileListOperands(compiler, left, ((Expression.ListLiteral) right).elements(), name)
                 : CommonTypes.compileOperands(
                         compiler, left, List.of(right), _ -> name, findMarkerType(left, right, name));
         return compileTest(terms.getFirst(), name, operator, new RightOperands(terms.subList(1, terms.size()), false));

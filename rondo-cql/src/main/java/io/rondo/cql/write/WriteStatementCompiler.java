@@ -230,8 +230,16 @@ final class WriteStatementCompiler {
 
     private WhereClause compileUpdate(DataStatement.Update update) {
         Map<Column, Boolean> isReplacedByColumn = new HashMap<>();
+        Map<String, Integer> assignmentCounts = new HashMap<>();
         for (DataStatement.Assignment assignment : update.assignments()) {
-            List<ColumnUpdate> steps = ColumnUpdate.compile(valueCompiler, assignment);
+            if (assignment.target() instanceof Expression.Identifier(String name)) {
+                assignmentCounts.merge(name, 1, Integer::sum);
+            }
+        }
+        for (DataStatement.Assignment assignment : update.assignments()) {
+            boolean isRepeated = assignment.target() instanceof Expression.Identifier(String name)
+                    && assignmentCounts.getOrDefault(name, 0) > 1;
+            List<ColumnUpdate> steps = ColumnUpdate.compile(valueCompiler, assignment, isRepeated);
             Column column = steps.getFirst().target().column();
             boolean isReplaced = steps.getFirst().kind() == Operation.Kind.SET;
             Boolean wasReplaced = isReplacedByColumn.put(column, isReplaced);

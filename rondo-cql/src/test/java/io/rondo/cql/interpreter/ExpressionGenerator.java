@@ -109,6 +109,9 @@ record ExpressionGenerator(Random random, List<Read> readableColumns) {
             Type type =
                     operands.stream().map(Expression::type).reduce(Type::unify).orElseThrow();
             Literal literal = createLiteral(type);
+            if (operator.equals("IN") && left.type().accepts(literal.value())) {
+                literal = new Literal(literal.value(), left.type());
+            }
             operands.add(
                     operands.size() == 1 && left instanceof Read && literal.type() != type
                             ? new Literal(1L, type)

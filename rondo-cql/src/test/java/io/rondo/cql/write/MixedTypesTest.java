@@ -1,13 +1,16 @@
 package io.rondo.cql.write;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rondo.cql.testing.TestSession;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The value of an expression on columns of several types does not depend on the order of its operands. */
 final class MixedTypesTest {
@@ -53,6 +56,26 @@ final class MixedTypesTest {
             """)
     void noOperandIsNarrowed(String cql, String expectedRow) {
         assertThat(cql.startsWith("SELECT") ? session.run(cql) : write(cql)).containsExactly(expectedRow);
+    }
+
+    /** Without a request ID, the literals of an unprepared statement become markers, which have the type of the left side. */
+    @ParameterizedTest
+    @ValueSource(strings = {"0.1", "0.1, rate", "price, 0.1", "coins, 0.1, bid"})
+    void literalOfAListMatchesAsInAnEquality(String elements) {
+        write("UPDATE t SET single = 0.1 WHERE k = 1");
+
+        assertThat(write("UPDATE t SET bonus = 1 WHERE k = 1 IF single IN (" + elements + ")"))
+                .containsExactly("true");
+    }
+
+    @Test
+    void repeatedAssignmentTakesAWiderOperand() {
+        write("UPDATE t SET bonus = 100, coins = 30 WHERE k = 1");
+
+        assertThat(write("UPDATE t SET bonus -= coins, bonus += 5 WHERE k = 1 RETURNING bonus"))
+                .containsExactly("75");
+        assertThatThrownBy(() -> write("UPDATE t SET level += 1, level += price WHERE k = 1"))
+                .hasMessageContaining("overflows");
     }
 
     /** Drivers keep these types across an upgrade. */
