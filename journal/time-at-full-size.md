@@ -77,7 +77,7 @@ and about 50 µs at six times the load. So the cost is that of iterations and pa
 
 - **Without a fault: slower machines.** A node's write latency follows its withheld time (correlation 0.76), its round trip (0.67) and its sync time (0.57), and not its number of requests (-0.38). The slowest tenth still coordinates four fifths of its share.
   Nodes began to shed their clients about 15 times in 30 s throughout the run, which can close connections ([U320](bugs/U320-errors-at-full-size.md)).
-- **In the drop: waiting for others.** No node was short of cores. Its segments rose to 121,000 a second, and the round trip of every node rose fiftyfold at the p99, so the drop filled the network for everyone.
+- **In the drop: waiting for others.** No node was short of cores. Its segments rose to 121,000 a second, and the round trip of the median node rose fortyfold at the p99, so the drop filled the network for everyone.
   Each second, 6,200 commands were batched, 4,200 retried and 54 sold, with 1,400 recoveries, 144,000 deferred retransmissions, 14,000 fetches and 12,000 relayed decisions. The rehearsal's six nodes sold 14,000 a second without an error.
   A batch of 1,024 buyers has all 100 replica sets, so it probably waits for the slowest of 300 machines and is then recovered by all of them. No message was traced. The tunnel also delays packets to peers that were idle for half a minute, which the trades make unlikely but do not exclude.
 - **After a loss: more work and a cold JVM.** The replica set of the lost node had four times its p99, and thirteen times when the node returned.
