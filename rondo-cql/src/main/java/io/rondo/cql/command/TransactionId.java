@@ -6,7 +6,6 @@ import io.rondo.cql.syntax.RoleStatement.Resource;
 import io.rondo.cql.type.Literals;
 import io.rondo.cql.type.NativeType;
 import io.rondo.cql.type.Values;
-import io.rondo.cql.where.TokenRange;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +26,7 @@ public record TransactionId(
                     .formatted(text));
         }
         long token = Values.toLong(Literals.parse(NativeType.BIGINT, parts.group(1)));
-        if (!TokenRange.ALL.contains(token)) {
+        if (token == Long.MIN_VALUE) {
             throw invalid("No partition has the token " + token);
         }
         return new TransactionId(
