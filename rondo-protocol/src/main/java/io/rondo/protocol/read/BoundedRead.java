@@ -50,6 +50,12 @@ final class BoundedRead implements ChunkedRead.Receiver {
         chunkPages.addAll(pages);
     }
 
+    /** A caller takes a truncated page for the effect of its span's limits, and a merged read knows no other limit. */
+    @Override
+    public boolean needsWholePages() {
+        return true;
+    }
+
     /** If a transaction was applied between the chunks, they show only how many spans fit. */
     @Override
     public void onEnd(long byteCount) {

@@ -18,6 +18,11 @@ public final class ChunkedRead {
         /** A span has one page, unless the read's limit and the span's rows exceed {@link PageSource#MAX_PAGE_BYTES}. */
         default void onPages(List<Page> pages) {}
 
+        /** Whether the span that exceeds the read's limit is read up to its own limits. Otherwise its page ends at the former. */
+        default boolean needsWholePages() {
+            return false;
+        }
+
         /** The time for which the next chunk must wait, after {@code byteCount} bytes. It is asked again afterwards. */
         default long getDelayMicros(long byteCount) {
             return 0;
@@ -91,7 +96,9 @@ public final class ChunkedRead {
     }
 
     private void readSpan(Span span) {
-        int targetBytes = (int) Math.min(maxBytes, PageSource.MAX_PAGE_BYTES - 1) + 1;
+        int targetBytes = receiver.needsWholePages() || maxBytes >= PageSource.MAX_PAGE_BYTES
+                ? PageSource.MAX_PAGE_BYTES
+                : (int) maxBytes + 1;
         source.readPage(span, targetBytes, page -> {
             remainder = page == null ? null : findRemainder(span, page);
             onChunk(1, page == null ? null : List.of(page));

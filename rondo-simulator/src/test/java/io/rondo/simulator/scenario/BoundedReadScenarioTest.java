@@ -14,6 +14,7 @@ import io.rondo.simulator.workload.TestRows;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -26,6 +27,7 @@ class BoundedReadScenarioTest {
     private final List<Span> spans = IntStream.rangeClosed(1, 5)
             .mapToObj(row -> Span.ofKey(TestRows.getKey(TOKEN_A, row)))
             .toList();
+    private final Span interval = Span.ofInterval(spans.getFirst().start(), TestRows.getKey(TOKEN_A, spans.size() + 1));
 
     @BeforeEach
     void writeRows() {
@@ -56,6 +58,27 @@ class BoundedReadScenarioTest {
                 .map(result ->
                         result.join().pages().getFirst().rows().getFirst().key())
                 .containsExactlyElementsOf(spans.stream().map(Span::start).toList());
+    }
+
+    /** U333 */
+    @Test
+    void mergedReadIsLimitedOnlyByItsOwnSpan() {
+        List<CompletableFuture<ReadResult>> results = Stream.of(spans.getFirst(), interval, spans.getLast())
+                .map(span -> startRead(1, List.of(span)))
+                .toList();
+
+        scenario.runUntil(() -> results.stream().allMatch(CompletableFuture::isDone));
+
+        assertThat(results)
+                .map(result -> result.join().pages().getFirst().rows().size())
+                .containsExactly(1, spans.size(), 1);
+    }
+
+    @Test
+    void pageThatExceedsTheLimitIsWhole() {
+        assertThat(readPages(1, new BoundedQuery(List.of(interval, spans.getFirst()), ROW_BYTES * 3 / 2, false)))
+                .map(page -> page.rows().size())
+                .containsExactly(spans.size());
     }
 
     private List<Page> readPages(int nodeId, BoundedQuery query) {
