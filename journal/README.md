@@ -6,6 +6,14 @@ One file for each design decision: the problem, the options with their numbers, 
 The tag `baseline`, commit `9218a23588bbdb0a3114f7103a92bae9d25f5ff7`, is the first that ran the whole main job. Later
 versions are measured against it.
 
+- [Where the time goes at full size](time-at-full-size.md)
+- [What the fixes of 0.8.0 cost the main job](cost-of-0.8.0-fixes.md)
+- [What each branch of the check for copies relies on](copy-proofs.md)
+- [Comparing statements with a plain interpreter](interpreter-comparison.md)
+- [A budget in bytes for every read](read-budgets.md)
+- [Crash vectors](crash-vectors.md)
+- [The state of a table restore](table-restore-state.md)
+- [Reliability of the tests](test-reliability.md)
 - [The audit](audit.md)
 - [Long campaigns before 0.7.0](long-campaigns.md)
 - [Which wrong answers have no fix](impossibility-check.md)
