@@ -4,7 +4,11 @@
 - **Trigger.** Five nodes and their clients share four CPUs, at a load that the nodes had served. A join or a restart saturates the CPUs. The clients then resend each failed request, about 1,500 a second in all.
 - **Symptom.** Most contended transactions fail for one to seven minutes, also while all nodes are up. No wrong answer came of it.
   In the worst run, at `c0c4815c`, one purchase got a result in 50 s, most single-partition requests failed too, the join finished 3 of 66 moves in two minutes, and the archive's lag reached 424 s.
-- **Cause.** Not established. Each node kept about 94,000 transactions in memory, also through a restart of all. Once the clients stopped, each started over 30,000 recoveries, and the backlog, the ring change and the archive finished in 20 s.
+- **First analysis.** Each node kept about 94,000 transactions in memory, also through a restart of all. Once the clients stopped, each started over 30,000 recoveries, and the backlog, the ring change and the archive finished in 20 s.
   So undecided transactions probably accumulate faster than they are recovered.
 - **Comparison.** In one run each, 8.8% of the first calls failed at `9fa440ff`, 1.3% in a longer schedule at `54f88115`, and 0.5% there on seven CPUs. No change was made for this bug.
-- **Status.** Open. `scripts/promise-check/run` with the schedule `ring` shows it, and no test does.
+- **On release 0.7.0**, a model paused two of six busy nodes for 4 s. Trades stayed at a quarter of their rate, with waits of 18 s, until the load ended.
+- **Cause.** One blocked token invalidates a whole batch of up to 1,024 commands: each second, 2,150 batched commands were invalidated and 100 executed. Senders also abandon a busy preferred coordinator, so five nodes coordinated one group.
+  With that abandonment and the causes of [U250](U250-drop-whose-buyers-also-trade.md) and [U251](U251-trades-among-thousands-of-players.md) switched off, the backlog drained in 6 s.
+- **Fix:** none yet.
+- **Test.** `BatchQueueScenarioTest.stalledTokenInvalidatesOnlyItsOwnCommandOfABatch` expects the invalidation of the batch. Only scripts on real nodes show the lasting overload, such as `scripts/promise-check/run` with the schedule `ring`.

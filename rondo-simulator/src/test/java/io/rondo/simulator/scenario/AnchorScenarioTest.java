@@ -17,6 +17,7 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -46,15 +47,28 @@ class AnchorScenarioTest {
 
     @Test
     void dropOutlivesAnOutageDuringItsFirstPurchase() {
-        Interception votes = scenario.block(Packets.ofType(Vote.class));
-        scenario.append(7, TOKEN_A, TOKEN_B);
-        scenario.runUntil(() -> votes.getPayloads().size() >= 6);
-        IntStream.of(4, 5, 6, 7).forEach(scenario::crash);
-        scenario.healNetwork();
-
-        Operation.Answer answer = scenario.awaitAnswer(scenario.read(3, TOKEN_A));
+        Operation.Answer answer = readAfterOutageDuringPurchase();
 
         KnownBug.expectFailure("K11", () -> assertThat(answer).isInstanceOf(Operation.Answer.RowsRead.class));
+    }
+
+    /** The first drop is slow, and the second is a small share of its coordinator's transactions. */
+    @ParameterizedTest
+    @CsvSource({"500, 0", "50, 20"})
+    void dropOutlivesAnOutageAfterItsEighthPurchase(long intervalMillis, int tradesPerPurchase) {
+        long playerToken = TOKEN_B;
+        for (int purchaseIndex = 0; purchaseIndex < 30; purchaseIndex++) {
+            scenario.awaitSuccess(scenario.append(7, TOKEN_A, ++playerToken));
+            for (int tradeIndex = 0; tradeIndex < tradesPerPurchase; tradeIndex++) {
+                playerToken += 2;
+                scenario.awaitSuccess(scenario.append(7, playerToken - 1, playerToken));
+            }
+            scenario.runFor(intervalMillis * MILLISECOND);
+        }
+
+        Operation.Answer answer = readAfterOutageDuringPurchase();
+
+        KnownBug.expectFailure("U253", () -> assertThat(answer).isInstanceOf(Operation.Answer.RowsRead.class));
     }
 
     /** Node 7 sends no restart notice, and the replicas' clocks never reach the timestamps of its transactions. */
@@ -140,6 +154,16 @@ class AnchorScenarioTest {
         }
 
         assertThat(scenario.getEventCount(Event.OUTCOME_PROPOSED)).isZero();
+    }
+
+    /** Crashes node 7 and the replicas of B once all replicas have voted on a purchase, and then reads token A. */
+    private Operation.Answer readAfterOutageDuringPurchase() {
+        Interception votes = scenario.block(Packets.ofType(Vote.class));
+        scenario.append(7, TOKEN_A, TOKEN_B);
+        scenario.runUntil(() -> votes.getPayloads().size() >= 6);
+        IntStream.of(4, 5, 6, 7).forEach(scenario::crash);
+        scenario.healNetwork();
+        return scenario.awaitAnswer(scenario.read(3, TOKEN_A));
     }
 
     private void submitPurchases(int... nodeIds) {

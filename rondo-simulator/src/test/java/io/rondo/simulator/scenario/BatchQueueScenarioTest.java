@@ -8,6 +8,8 @@ import static io.rondo.simulator.scenario.Scenario.TOKEN_A2;
 import static io.rondo.simulator.scenario.Scenario.TOKEN_B;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rondo.protocol.host.Event;
+import io.rondo.protocol.message.Message;
 import io.rondo.protocol.message.PreAccept;
 import io.rondo.protocol.ring.NodeSet;
 import io.rondo.simulator.workload.Operation;
@@ -69,6 +71,32 @@ class BatchQueueScenarioTest {
 
         KnownBug.expectFailure("K11", () -> assertThat(answer).isInstanceOf(Operation.Answer.RowsRead.class));
         scenario.finish();
+    }
+
+    /** A transaction of node 6 has stalled token A3 for 150 ms. One command of the batch needs that token. */
+    @Test
+    void stalledTokenInvalidatesOnlyItsOwnCommandOfABatch() {
+        scenario.refuseForwardedCommands();
+        submitContendedWrites(TOKEN_A, TOKEN_A2).forEach(scenario::awaitSuccess);
+        scenario.block(packet -> packet.payload() instanceof Message.ForTransaction message
+                && message.id().getNodeId() == 6
+                && !(message instanceof PreAccept));
+        scenario.append(6, TOKEN_A3, TOKEN_B);
+        scenario.runFor(150 * MILLISECOND);
+        Interception proposals = scenario.observe(ofType(PreAccept.class));
+        long retriedCount = scenario.getEventCount(Event.COMMAND_RETRIED);
+
+        List<Operation> writes = submitContendedWrites(TOKEN_A, TOKEN_A2);
+        scenario.append(7, TOKEN_A, TOKEN_A3);
+        writes.forEach(scenario::awaitAnswer);
+
+        assertThat(proposals.getPayloads())
+                .map(payload -> ((PreAccept) payload).tokens())
+                .contains(new long[] {TOKEN_A3, TOKEN_A2, TOKEN_A});
+        KnownBug.expectFailure(
+                "U222",
+                () -> assertThat(scenario.getEventCount(Event.COMMAND_RETRIED) - retriedCount)
+                        .isLessThanOrEqualTo(1));
     }
 
     /** Proposes batched writes of A and B, and of {@code healthyTokens}. Their coordinator and the replicas of B then crash. */
