@@ -29,6 +29,8 @@ import org.awaitility.core.ConditionFactory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Blocks chosen uploads with files in the store, and checks that no command reports success without them. */
 @Timeout(value = 5, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -169,15 +171,19 @@ class ArchiveLogIT {
                 .isZero();
     }
 
-    /** W300: nothing tells a cluster that has moved as a whole from a copy of it. */
-    @Test
-    void clusterAtOtherAddressesWritesTheArchiveOnlyOnRequest() throws Exception {
+    /** W300: nothing tells a cluster that has moved as a whole from a copy of it. W365: an archive of release 0.7.0 has no owner object. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void clusterAtOtherAddressesWritesTheArchiveOnlyOnRequest(boolean hasOwnerObject) throws Exception {
         try (TestCluster cluster = new TestCluster(directory.resolve("cluster"))) {
             cluster.start("--nodes 1 --replication-factor 1");
             String start = "archive start --location " + getLocation();
             assertThat(startAdmin(cluster, start).join().exitCode()).isZero();
             cluster.run("set-address --node 1 --addresses " + cluster.getHost(2));
             JsonNode status = readStatus();
+            if (!hasOwnerObject) {
+                Files.delete(getStore().resolve("owner"));
+            }
             cluster.run("restart --node 1");
             try (CqlSession session = cluster.connect(2)) {
                 createTable(session);
@@ -194,6 +200,30 @@ class ArchiveLogIT {
             TestCluster.runSuccessfully(("admin " + start + " --host " + cluster.getHost(2)).split(" ", -1));
         }
         assertHasAllRows(readFeed(""));
+    }
+
+    /** X274: the surveying node has moved, and so has one of its two peers. */
+    @Test
+    void nodeThatHasKeptItsAddressRecordsThoseOfTheOthers() throws Exception {
+        try (TestCluster cluster = new TestCluster(directory.resolve("cluster"))) {
+            cluster.start("--nodes 3");
+            assertThat(startAdmin(cluster, "archive start --location " + getLocation())
+                            .join()
+                            .exitCode())
+                    .isZero();
+            cluster.run("kill --node 3");
+            cluster.run("set-address --node 1,2 --addresses " + cluster.getHost(4) + "," + cluster.getHost(5));
+            cluster.run("restart --node 1,2");
+            POLLER.untilAsserted(() -> assertThat(
+                            TestCluster.runSuccessfully("admin", "archive", "status", "--host", cluster.getHost(4)))
+                    .contains("node 1: owner:", "node 2: owner:"));
+
+            cluster.run("restart --node 3");
+
+            POLLER.untilAsserted(() -> assertThat(
+                            TestCluster.runSuccessfully("admin", "archive", "status", "--host", cluster.getHost(3)))
+                    .doesNotContain("Error:"));
+        }
     }
 
     /** Creates directories with the names of its next segments. */

@@ -268,11 +268,11 @@ public final class ArchiveRestore implements AutoCloseable {
     private Definition saveDefinition(
             RestoreRecord record, ArchivePoint point, BackupMetadata source, RestoreTarget.Snapshot snapshot)
             throws IOException, InterruptedException {
-        // In the cluster that has archived it, a cell expires with its original.
-        TimeShift shift = record.target().clusterId.equals(archive.getClusterId())
-                ? TimeShift.NONE
-                : TimeShift.create(
-                        source, point.micros, source.calendarMicros(), snapshot.metadata(), snapshot.wallClockMicros());
+        TimeShift shift = TimeShift.create(
+                source, point.micros, source.calendarMicros(), snapshot.metadata(), snapshot.wallClockMicros());
+        if (record.target().clusterId.equals(archive.getClusterId())) {
+            shift = shift.selectForSameCluster();
+        }
         return record.saveDefinition(formatTime(point), point.micros, Map.of(point.micros, shift));
     }
 

@@ -8,6 +8,7 @@ import io.rondo.membership.state.ClusterState;
 import io.rondo.membership.state.Node;
 import io.rondo.server.format.Json;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -23,16 +24,18 @@ import java.util.stream.Collectors;
 record ArchiveOwner(int epoch, Map<Integer, Address> addressesByNodeId) {
     private static final String KEY = "owner";
 
-    /** {@code state} may still list the node {@code nodeId} at another address than its {@code address}. */
-    static ArchiveOwner fromState(ClusterState state, int nodeId, Address address) {
+    static ArchiveOwner fromState(ClusterState state) {
         return new ArchiveOwner(
-                state.getEpoch(),
-                state.nodes().stream()
-                        .collect(
-                                Collectors.toMap(Node::id, node -> node.id() == nodeId ? address : node.getAddress())));
+                state.getEpoch(), state.nodes().stream().collect(Collectors.toMap(Node::id, Node::getAddress)));
     }
 
-    /** Empty until the first node of release 0.8.0 or later has surveyed the archive. */
+    ArchiveOwner withAddress(int nodeId, Address address) {
+        Map<Integer, Address> addresses = new HashMap<>(addressesByNodeId);
+        addresses.replace(nodeId, address);
+        return new ArchiveOwner(epoch, addresses);
+    }
+
+    /** Empty until the first node of release 0.8.0 or later has written the archive. */
     static Optional<ArchiveOwner> read(Archive archive) throws IOException {
         try {
             return Optional.of(Json.MAPPER.readValue(

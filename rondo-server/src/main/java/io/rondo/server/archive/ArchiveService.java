@@ -160,6 +160,9 @@ public final class ArchiveService {
             return AdminResult.accept("found the archive");
         } catch (IOException e) {
             return AdminResult.refuse(e instanceof FileSystemException ? e.toString() : String.valueOf(e.getMessage()));
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+            return AdminResult.refuse("the access to the archive was interrupted");
         }
     }
 

@@ -1,6 +1,7 @@
 package io.rondo.server.archive;
 
 import io.rondo.archive.format.SegmentMerger;
+import io.rondo.membership.state.Address;
 import io.rondo.protocol.host.Throttle;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
@@ -40,6 +41,9 @@ final class Archiver {
     private final Map<String, String> errorsByTask = new ConcurrentSkipListMap<>();
     /** Opens once this node has found that its cluster owns the archive. A running node cannot change its cluster. */
     private final CountDownLatch ownership = new CountDownLatch(1);
+
+    /** Only the owner task uses it. */
+    private Map<Integer, Address> checkedAddresses = Map.of();
 
     private volatile boolean isStopped;
 
@@ -106,10 +110,12 @@ final class Archiver {
         threads.forEach(Thread::interrupt);
     }
 
-    private void checkOwner() throws IOException {
-        boolean isSurveyor = surveyor.isLowestLiveNode();
-        if (ownership.getCount() > 0 || isSurveyor) {
-            context.ownerCheck().checkOwner(context.archive(), isSurveyor);
+    /** Every node records a change of addresses, because the surveying one may have moved, and lack a proof of ownership. */
+    private void checkOwner() throws IOException, InterruptedException {
+        ArchiveOwner cluster = context.ownerCheck().describeCluster();
+        if (!cluster.addressesByNodeId().equals(checkedAddresses) || surveyor.isLowestLiveNode()) {
+            context.ownerCheck().checkOwner(context.archive(), cluster, surveyor::loadCatalog);
+            checkedAddresses = cluster.addressesByNodeId();
             ownership.countDown();
         }
     }

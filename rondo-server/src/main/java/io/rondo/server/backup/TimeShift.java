@@ -53,6 +53,14 @@ public record TimeShift(long micros, GapConversion gaps) {
                 new GapConversion(sourceGaps, target.clockGaps()));
     }
 
+    /**
+     * The conversion for a target with the ID of the source, in which a cell expires with its original. A negative shift shows that the target has not
+     * reached the point, as when it runs on earlier copies of the disks.
+     */
+    public TimeShift selectForSameCluster() {
+        return micros < 0 ? this : NONE;
+    }
+
     public static long readWallClockMicros() {
         return TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis());
     }

@@ -57,6 +57,23 @@ class TimeShiftTest {
         }
     }
 
+    /** W252, W366. The arguments are the error of the target's cluster time and the expected shift, in minutes. */
+    @ParameterizedTest(name = "{0}")
+    @CsvSource({"after an outage, -20, 0", "after a step of the clock, 60, 0", "copy from before the point, -90, -90"})
+    void sameClusterShiftsCellsOnlyIfItHasNotReachedThePoint(
+            String description, long targetCluster, long expectedShift) {
+        long pointMicros = toMicros(0);
+        long nowMicros = toMicros(ELAPSED_MINUTES);
+        BackupMetadata target = createMetadata(toMicros(ELAPSED_MINUTES + targetCluster), nowMicros);
+
+        TimeShift shift =
+                TimeShift.create(createMetadata(pointMicros, pointMicros), pointMicros, pointMicros, target, nowMicros);
+
+        assertThat(shift.selectForSameCluster().micros())
+                .as(description)
+                .isEqualTo(TimeUnit.MINUTES.toMicros(expectedShift));
+    }
+
     private static BackupMetadata createMetadata(long clusterMicros, long calendarMicros) {
         return new BackupMetadata(1, clusterMicros, calendarMicros, new byte[0], new byte[0]);
     }
