@@ -57,3 +57,6 @@ memory drops its chunk, and reads it again once it has a share of that size. Ord
 ## Tests
 
 `LargeRowsIT`, `LongKeysIT` and `LargeRowCopyIT` run these features on heaps of 1 GiB, with 16 to 20 rows at the limits. The unit tests, not these, show the bugs.
+
+`LargeRowsIT` measures the rewrite after a column drop by the size of a backup. A bound on `rondo_row_disk_bytes` failed at random: in one run all 19 rows were rewritten (80 MB),
+but 12 old versions (201 MB) stayed in the last level, with no compaction due. `rondo_row_garbage_bytes` does not count such versions.

@@ -4,11 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -16,6 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** The features that read or log a node's rows, on rows of 16 MiB. */
 class LargeRowsIT {
     private static final int ROW_COUNT = 20;
+    private static final String NODE_OPTIONS = "--set sweep_interval_ms=10";
 
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     private Path directory;
@@ -24,7 +28,7 @@ class LargeRowsIT {
     void everyFeatureFitsTheHeap() throws IOException {
         String archive = "--location file://" + directory.resolve("archive");
         String backup = "--directory " + directory.resolve("backup");
-        try (LimitCluster cluster = new LimitCluster(directory.resolve("source"), 1, "--set sweep_interval_ms=10")) {
+        try (LimitCluster cluster = new LimitCluster(directory.resolve("source"), 1, NODE_OPTIONS)) {
             cluster.createLargeTable();
             IntStream.range(0, ROW_COUNT).forEach(cluster::insertLargeRow);
             cluster.assertLargeRows("ks.large", ROW_COUNT);
@@ -39,11 +43,11 @@ class LargeRowsIT {
             cluster.runAdmin("backup --parallelism 32 " + backup);
             checkArchiveAndFeed(cluster, archive);
             checkExport(cluster);
-            checkReclamation(cluster);
         }
-        try (LimitCluster cluster = new LimitCluster(directory.resolve("target"), 1, "")) {
+        try (LimitCluster cluster = new LimitCluster(directory.resolve("target"), 1, NODE_OPTIONS)) {
             cluster.runAdmin("restore " + backup);
             cluster.assertLargeRows("ks.large", ROW_COUNT);
+            checkReclamation(cluster);
         }
     }
 
@@ -75,12 +79,22 @@ class LargeRowsIT {
         }
     }
 
-    private static void checkReclamation(LimitCluster cluster) {
+    /** The cluster must have no dropped table, whose rows could count. One row that is not rewritten exceeds the bound. */
+    private void checkReclamation(LimitCluster cluster) {
         cluster.execute("ALTER TABLE ks.large DROP (a, b, c)");
         await().atMost(TestCluster.TIMEOUT)
+                .pollInterval(Duration.ofSeconds(2))
                 .failFast(cluster::assertNoNodeLacksMemory)
-                .until(() -> cluster.nodes.readMetric(1, "rondo_row_disk_bytes")
-                        < 3L * ROW_COUNT * LimitCluster.VALUE_BYTES);
-        cluster.assertLargeRows("ks.large", ROW_COUNT - 1);
+                .untilAsserted(() ->
+                        assertThat(measureRowBytes(cluster)).isLessThan((ROW_COUNT + 1L) * LimitCluster.VALUE_BYTES));
+        cluster.assertLargeRows("ks.large", ROW_COUNT);
+    }
+
+    /** Measures a backup, since {@code rondo_row_disk_bytes} also counts old versions for which no compaction is due. */
+    private long measureRowBytes(LimitCluster cluster) throws IOException {
+        File backupDirectory = directory.resolve("measured-backup").toFile();
+        FileUtils.deleteDirectory(backupDirectory);
+        cluster.runAdmin("backup --directory " + backupDirectory);
+        return FileUtils.sizeOfDirectory(backupDirectory);
     }
 }
