@@ -2,7 +2,7 @@ package io.rondo.cql.auth;
 
 import io.rondo.cql.schema.SchemaScope;
 import io.rondo.cql.schema.Table;
-import io.rondo.cql.select.StatusPlan;
+import io.rondo.cql.status.StatusPlan;
 import io.rondo.cql.syntax.DataStatement;
 import io.rondo.cql.syntax.QualifiedName;
 import io.rondo.cql.syntax.RoleStatement;

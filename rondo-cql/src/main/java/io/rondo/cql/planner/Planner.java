@@ -6,7 +6,7 @@ import io.rondo.cql.plan.Plan;
 import io.rondo.cql.schema.SchemaScope;
 import io.rondo.cql.select.Query;
 import io.rondo.cql.select.SelectPlan;
-import io.rondo.cql.select.StatusPlan;
+import io.rondo.cql.status.StatusPlan;
 import io.rondo.cql.syntax.DataStatement;
 import io.rondo.cql.term.StatementScope;
 import io.rondo.cql.term.TermCompiler;

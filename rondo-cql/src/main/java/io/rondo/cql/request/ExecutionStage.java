@@ -11,7 +11,7 @@ import io.rondo.cql.request.Transition.Respond;
 import io.rondo.cql.resend.NodeRefusalException;
 import io.rondo.cql.schema.Schema;
 import io.rondo.cql.schema.Table;
-import io.rondo.cql.select.StatusPlan;
+import io.rondo.cql.status.StatusPlan;
 import io.rondo.cql.syntax.DataStatement;
 import io.rondo.cql.syntax.RoleStatement;
 import io.rondo.cql.syntax.SchemaStatement;

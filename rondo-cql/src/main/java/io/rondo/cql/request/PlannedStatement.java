@@ -13,7 +13,7 @@ import io.rondo.cql.priority.CostPredictor;
 import io.rondo.cql.schema.Schema;
 import io.rondo.cql.schema.SchemaScope;
 import io.rondo.cql.schema.Table;
-import io.rondo.cql.select.StatusPlan;
+import io.rondo.cql.status.StatusPlan;
 import io.rondo.cql.syntax.DataStatement;
 import io.rondo.cql.syntax.ParsedStatement;
 import io.rondo.cql.syntax.Statement;

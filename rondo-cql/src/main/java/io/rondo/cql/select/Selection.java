@@ -21,11 +21,12 @@ import java.util.Objects;
 import java.util.Set;
 
 /** The SELECT clause: how a result row is computed from a table row and the aggregates of its group. */
-record Selection(List<ColumnSpec> columns, List<Term> terms, List<Aggregate> aggregates, Set<Column> sourceColumns) {
+public record Selection(
+        List<ColumnSpec> columns, List<Term> terms, List<Aggregate> aggregates, Set<Column> sourceColumns) {
     /** Copying a value is this many times cheaper than computing one. */
     private static final int COPY_COST_DIVISOR = 4;
 
-    static Selection compile(TermCompiler statementCompiler, DataStatement.Select select) {
+    public static Selection compile(TermCompiler statementCompiler, DataStatement.Select select) {
         TableLayout layout = statementCompiler.getLayout();
         List<Aggregate> aggregates = new ArrayList<>();
         TermCompiler compiler = statementCompiler.forSelectors(aggregates);
@@ -57,7 +58,7 @@ record Selection(List<ColumnSpec> columns, List<Term> terms, List<Aggregate> agg
         rows.finishRow();
     }
 
-    static List<DataStatement.Selector> getSelectors(DataStatement.Select select, Table table) {
+    public static List<DataStatement.Selector> getSelectors(DataStatement.Select select, Table table) {
         return SelectorNames.expandWildcard(select.selectors(), table);
     }
 

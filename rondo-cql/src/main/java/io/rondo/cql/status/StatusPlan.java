@@ -1,4 +1,4 @@
-package io.rondo.cql.select;
+package io.rondo.cql.status;
 
 import static io.rondo.cql.CqlException.invalid;
 import static java.util.Objects.requireNonNull;
@@ -20,6 +20,7 @@ import io.rondo.cql.row.Partition;
 import io.rondo.cql.schema.Column;
 import io.rondo.cql.schema.Schema;
 import io.rondo.cql.schema.Table;
+import io.rondo.cql.select.Selection;
 import io.rondo.cql.syntax.DataStatement;
 import io.rondo.cql.syntax.Expression;
 import io.rondo.cql.syntax.RoleStatement.Resource;
