@@ -14,6 +14,7 @@ versions are measured against it.
 - [Crash vectors](crash-vectors.md)
 - [The state of a table restore](table-restore-state.md)
 - [Reliability of the tests](test-reliability.md)
+- [What the testers of 0.8.0 covered](testers-of-0.8.0.md), and their leads
 - [The audit](audit.md)
 - [Long campaigns before 0.7.0](long-campaigns.md)
 - [Which wrong answers have no fix](impossibility-check.md)

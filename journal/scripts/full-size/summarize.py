@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Usage: summarize.py RESULTS_DIRECTORY START_EPOCH_SECOND LOST_NODE_INDEX
+"""Usage: summarize.py RESULTS_DIRECTORY START_EPOCH_SECOND LOST_MACHINE_INDEX
 
 Prints the figures of a run of run-machine. RESULTS_DIRECTORY has each machine's output directory, whose name ends with its index.
 A triple is the median machine, the 90th percentile and the last one.

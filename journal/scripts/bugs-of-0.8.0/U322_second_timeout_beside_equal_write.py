@@ -1,0 +1,11 @@
+"""Equal appends of two threads must succeed. No fault, default Java driver. CONTROL=1 gives each thread its own row."""
+from clients_harness import run_agent, run_scenario
+
+
+def check_writes(cluster):
+    cluster.start_nodes("CREATE TABLE ks.t (k int PRIMARY KEY, v int, w int, l list<int>)")
+    command = cluster.get_java_command("EqualWritesFail.java") + [cluster.hosts[0], cluster.datacenter, "2", "UPDATE ks.t SET l = l + [1] WHERE k = ?", "1"]
+    return run_agent(cluster, command, {})
+
+
+run_scenario(check_writes)
