@@ -172,9 +172,13 @@ def main() -> None:
         return range(first_second + 5, first_second + 25)
 
     last_second = min(max(second for _, second in log) for log in logs["main"].values())
-    ramp_second = round(statistics.median(min(second for _, second in log) for log in logs["ramp"].values()))
+    ramp_second = round(statistics.median([min(second for _, second in log) for log in logs["ramp"].values()] or [last_second]))
     phases = {"alone": range(55, 85), "with trades": range(110, 128), "drop": get_measured_seconds("drop"), "market": get_measured_seconds("market"),
-              "node lost": range(220, 245), "node returns": range(245, 270), "joins": range(275, last_second), "overload": range(ramp_second + 55, ramp_second + 85)}
+              "node lost": range(220, 245), "node returns": range(245, 270)}
+    if logs["ramp"]:
+        phases |= {"joins": range(275, last_second), "overload": range(ramp_second + 55, ramp_second + 85)}
+    else:
+        phases["after the return"] = range(270, last_second)
     for title, seconds in phases.items():
         print(f"\n== {title}: {seconds}")
         for name, machine_logs in logs.items():
