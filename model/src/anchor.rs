@@ -47,7 +47,7 @@ impl State {
     }
 
     /// A restart or a withdrawal closes the proposal.
-    fn find_open_proposal(&self, txn: usize) -> Option<usize> {
+    pub fn find_open_proposal(&self, txn: usize) -> Option<usize> {
         self.find_message(MessageId::PreAccept { txn: txn as u8 }).filter(|&index| self.messages[index].is_open)
     }
 }

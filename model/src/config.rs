@@ -112,6 +112,13 @@ define_mutations! {
     AnchorInvalidateOnOtherToken => "disjoint-anchor",
     AnchorRecoverNeedsEveryToken => "disjoint-anchor",
     AnchorSkipOrderedDependency => "disjoint-anchor",
+    SliceOrderedByMinority => "disjoint-sliced",
+    SliceOpenAfterOrder => "two-shard-sliced",
+    SliceIncludesOmittedToken => "disjoint-sliced",
+    SlicePartBeforeDecision => "disjoint-sliced",
+    SlicePartRecoveredAlone => "disjoint-sliced",
+    SliceFinishedMeansOmitted => "disjoint-sliced",
+    SliceNoRetention => "two-shard-barrier-sliced",
     SurveyOfMajority => "non-member-reboot",
     SurveyOmitsFence => "barrier-reboot",
     SurveyWitnessesNothing => "non-member-reboot",
@@ -124,6 +131,7 @@ define_mutations! {
     StaleVoteCounts => "non-member-reboot",
     StaleAcceptanceCounts => "non-member-reboot",
     StalePromiseCounts => "non-member-reboot",
+    FastPathAfterHigherAccept => "non-member-reboot",
     VolatileCrashVector => "non-member-reboot",
 }
 
@@ -145,6 +153,8 @@ pub struct Config {
     pub is_client_visible_only: bool,
     /// True: three of the four transactions have an anchor if they have two tokens.
     pub has_anchors: bool,
+    /// True: most even transactions with two tokens are sliced.
+    pub has_slices: bool,
     /// True: nodes also reboot, one of them on an older copy of its disk.
     pub has_reboots: bool,
     pub mutations: u128,
@@ -157,6 +167,9 @@ impl Config {
     pub fn create_scenario(name: &str) -> Config {
         if let Some(base_name) = name.strip_suffix("-anchor") {
             return Config { has_anchors: true, ..Config::create_scenario(base_name) };
+        }
+        if let Some(base_name) = name.strip_suffix("-sliced") {
+            return Config { has_slices: true, ..Config::create_scenario(base_name) };
         }
         if let Some(base_name) = name.strip_suffix("-reboot") {
             return Config { has_reboots: true, ..Config::create_scenario(base_name) };
@@ -173,6 +186,7 @@ impl Config {
             has_execution: true,
             is_client_visible_only: false,
             has_anchors: false,
+            has_slices: false,
             has_reboots: false,
             mutations: 0,
         };
@@ -190,7 +204,7 @@ impl Config {
             "move" => create(4, [0b0111, 0], [0b1110, 0], 3, 4),
             "two-shard-move" => create(5, [0b00111, 0b11100], [0b01110, 0b11100], 3, 5),
             _ => panic!(
-                "unknown scenario {name:?}; expected one of: {SCENARIOS}, optionally followed by -anchor or -reboot"
+                "unknown scenario {name:?}; expected one of: {SCENARIOS}, optionally followed by -anchor, -sliced or -reboot"
             ),
         }
     }

@@ -10,6 +10,7 @@ mod invariants;
 mod random;
 mod reboot;
 mod recover;
+mod slice;
 mod state;
 #[cfg(test)]
 mod tests;

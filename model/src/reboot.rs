@@ -55,6 +55,7 @@ impl State {
             Action::Survey { node, peer, .. } if peer as usize == copied_node => Some(node),
             // These read the state of other nodes.
             Action::Execute { node, sources, .. } if sources.contains(&(copied_node as u8)) => Some(node),
+            Action::QueryAnchor { node, peer, .. } if peer as usize == copied_node => Some(node),
             Action::Evict { node, .. } | Action::CatchUp { node, .. } => Some(node),
             _ => None,
         };

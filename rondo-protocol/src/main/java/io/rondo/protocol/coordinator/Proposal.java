@@ -195,7 +195,8 @@ final class Proposal {
                 && batch.getFirst()
                         .shouldYield(definition.tokens(), votes, coordinator.scheduler.getNowMicros() - startMicros)) {
             abandon();
-        } else if (votes.isUnanimous()) {
+        } else if (votes.isUnanimous() && (phase == ProposalPhase.VOTING || votes.getHighestMicros() == id.micros())) {
+            // A replica that has rebooted on an older disk can vote yes after the no that an Accept already proposes.
             decide(votes.createFastCommit(), Event.COMMIT_UNANIMOUS);
         } else if (phase == ProposalPhase.VOTING && !isChoiceScheduled) {
             // The other votes often arrive in the same loop iteration, which saves the commit record and its sync.

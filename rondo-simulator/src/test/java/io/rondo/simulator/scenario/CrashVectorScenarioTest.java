@@ -15,6 +15,7 @@ import io.rondo.protocol.message.Accepted;
 import io.rondo.protocol.message.CrashVectorAck;
 import io.rondo.protocol.message.OutcomeReplicated;
 import io.rondo.protocol.message.OutcomeStored;
+import io.rondo.protocol.message.PreAccept;
 import io.rondo.protocol.message.Promise;
 import io.rondo.protocol.message.Recover;
 import io.rondo.protocol.message.StoreOutcome;
@@ -65,6 +66,41 @@ class CrashVectorScenarioTest {
             scenario.runFor(MILLISECOND);
             lostVotes.release();
         });
+    }
+
+    /** Node 1 has voted no, and votes yes on a duplicate of the proposal after its reboot. */
+    @Test
+    void yesVoteAfterTheRebootDoesNotContradictTheSlowPath() {
+        scenario.getMachine(1).copyDisk();
+        scenario.block(sentBy(6).and(sentTo(2, 3)));
+        scenario.getMachine(6).setClockOffsetMicros(50 * MILLISECOND);
+        scenario.append(6, TOKEN_A);
+        scenario.runFor(MILLISECOND);
+        scenario.crash(6);
+        List<Runnable> duplicates = new ArrayList<>();
+        scenario.getNetwork().addRule((packet, delivery) -> {
+            if (ofType(PreAccept.class).and(sentTo(1)).test(packet)) {
+                duplicates.add(delivery);
+            }
+            delivery.run();
+        });
+        scenario.block(sentBy(7).and(decisions()));
+        Interception slowPath = scenario.block(ofType(Accept.class));
+        Operation write = scenario.append(7, TOKEN_A);
+        scenario.runUntil(slowPath::hasPackets);
+        scenario.getMachine(1).restoreDisk(Machine.CrashKind.POWER_LOSS);
+        scenario.reboot(1);
+        Interception votes = scenario.observe(ofType(Vote.class).and(sentBy(1)));
+
+        duplicates.getFirst().run();
+        scenario.runUntil(votes::hasPackets);
+        scenario.runFor(MILLISECOND);
+
+        assertThat(scenario.getEventCount(Event.COMMIT_UNANIMOUS)).isZero();
+        slowPath.release();
+        scenario.awaitSuccess(write);
+        scenario.crash(7);
+        assertThat(scenario.readVersion(3, TOKEN_A)).isEqualTo(write.getId());
     }
 
     @Test
