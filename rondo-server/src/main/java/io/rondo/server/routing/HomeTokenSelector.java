@@ -7,7 +7,7 @@ import java.util.Arrays;
  * Finds the hottest token of a multi-token command, whose event loop can batch it with others. Frequencies come from
  * a decaying sketch that all loops share without synchronization: a lost update only blurs an estimate.
  */
-final class HomeTokenSelector {
+public final class HomeTokenSelector {
     private static final int COUNTER_COUNT = 1 << 14;
     private static final int DECAY_INTERVAL = COUNTER_COUNT / 4;
 
@@ -17,7 +17,7 @@ final class HomeTokenSelector {
     private final int[] counters = new int[COUNTER_COUNT];
     private int commandsSinceDecay;
 
-    long selectToken(long[] tokens) {
+    public long selectToken(long[] tokens) {
         int homeIndex = 0;
         int thresholdCount = Math.max(MIN_HOT_COUNT, 2 * increment(tokens[0]));
         for (int index = 1; index < tokens.length; index++) {

@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
+import java.util.function.ObjIntConsumer;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -30,8 +31,10 @@ public final class Cluster {
     private final Map<Integer, Machine> machinesByNodeId = new HashMap<>();
     private final Map<String, Long> eventCounts = new TreeMap<>();
     private final Map<Event, Set<Integer>> nodeIdsByEvent = new EnumMap<>(Event.class);
+    private final CpuMeter cpuMeter = new CpuMeter();
     private final CRC32C messageDigest = new CRC32C();
     private BiConsumer<Machine, Object> stepListener = (_, _) -> {};
+    private ObjIntConsumer<Message> messageListener = (_, _) -> {};
     private boolean hasAlteredRows;
     private long messageCount;
     private long lastActivityMicros;
@@ -92,7 +95,10 @@ public final class Cluster {
 
     /** Adds a machine with an empty disk and no process. */
     public Machine addMachine() {
-        int loopCount = environment.random().nextInt(environment.parameters().maxLoopCount()) + 1;
+        return addMachine(environment.random().nextInt(environment.parameters().maxLoopCount()) + 1);
+    }
+
+    public Machine addMachine(int loopCount) {
         Machine machine = new Machine(this, machines.size() + 1, loopCount);
         machines.add(machine);
         return machine;
@@ -138,7 +144,16 @@ public final class Cluster {
         return checker;
     }
 
-    ClaimCheckers getClaims() {
+    public CpuMeter getCpuMeter() {
+        return cpuMeter;
+    }
+
+    /** Sets the receiver of each message that an engine sends, and of its length in bytes. */
+    public void setMessageListener(ObjIntConsumer<Message> messageListener) {
+        this.messageListener = messageListener;
+    }
+
+    public ClaimCheckers getClaims() {
         return claims;
     }
 
@@ -148,6 +163,7 @@ public final class Cluster {
 
     void recordMessage(Message message, byte[] encoded) {
         messageCount++;
+        messageListener.accept(message, encoded.length);
         if (!controlPlane.isPeriodic(message)) {
             lastActivityMicros = environment.getNowMicros();
         }

@@ -15,10 +15,12 @@ import io.rondo.protocol.message.Message;
 import io.rondo.protocol.message.MessageCodec;
 import io.rondo.protocol.message.MessageRouter;
 import io.rondo.protocol.ring.RangeStatus;
+import io.rondo.protocol.ring.Ranges;
 import io.rondo.protocol.ring.Topology;
 import io.rondo.protocol.row.Row;
 import io.rondo.protocol.row.Span;
 import io.rondo.simulator.claim.Replica;
+import io.rondo.simulator.cluster.CpuMeter.Work;
 import io.rondo.simulator.core.Environment;
 import io.rondo.simulator.core.Invariant;
 import io.rondo.simulator.disk.DataDirectory;
@@ -33,7 +35,7 @@ import org.jspecify.annotations.Nullable;
 public final class EngineLoop implements Replica, Network {
     /** A message that shows {@code outdatedCopy}, if there is one, to be older than the sender's disk. */
     private record Envelope(
-            EngineLoop sender, Progress progress, @Nullable DiskCopy outdatedCopy, Message message) {}
+            EngineLoop sender, Progress progress, @Nullable DiskCopy outdatedCopy, Message message, int byteCount) {}
 
     private final NodeProcess process;
     private final Cluster cluster;
@@ -42,9 +44,12 @@ public final class EngineLoop implements Replica, Network {
     private final NodeStorage storage;
     private final ObservingJournal journal;
     private final TaskLoop tasks;
+    private final SendBuffer sendBuffer;
+    private final CpuMeter cpuMeter;
     private final Engine engine;
     private final LargeRowTokens largeRowTokens = new LargeRowTokens();
     private final ByteWriter encodingBuffer = new ByteWriter();
+    private long chargedJournalBytes;
 
     EngineLoop(
             NodeProcess process,
@@ -58,6 +63,8 @@ public final class EngineLoop implements Replica, Network {
         this.environment = cluster.getEnvironment();
         this.loopIndex = loopIndex;
         this.storage = storage;
+        this.sendBuffer = new SendBuffer(process, loopIndex);
+        this.cpuMeter = cluster.getCpuMeter();
         this.journal = storage.getObservations().getJournal(loopIndex);
         DataDirectory dataDirectory = process.getMachine().getDataDirectory();
         SimulatedRowStore rowStore = new SimulatedRowStore(process, storage, loopIndex);
@@ -82,7 +89,7 @@ public final class EngineLoop implements Replica, Network {
                 process.getMachine()::getSchemaFence,
                 new EngineObserver(process, this));
         this.engine = new Engine(host, environment.parameters().settings(), topology);
-        this.tasks = new TaskLoop(process, engine::poll);
+        this.tasks = new TaskLoop(process, this::poll);
     }
 
     public LargeRowTokens getLargeRowTokens() {
@@ -181,17 +188,70 @@ public final class EngineLoop implements Replica, Network {
         DiskCopy copy = process.getMachine().findDiskCopy();
         DiskCopy outdatedCopy = copy != null && copy.recordSend(this, content) ? copy : null;
         Envelope envelope = new Envelope(
-                this, nodeId == getNodeId() ? Progress.NONE : storage.getProgress(), outdatedCopy, decoded);
+                this,
+                nodeId == getNodeId() ? Progress.NONE : storage.getProgress(),
+                outdatedCopy,
+                decoded,
+                encodingBuffer.getLength());
         cluster.reportStep(process.getMachine(), content.getClass());
         Machine receiver = cluster.findMachine(nodeId);
         if (receiver != null) {
             Packet packet = new Packet(process.getMachine(), receiver, content);
             long schemaFence = process.getMachine().getSchemaFence();
-            cluster.getNetwork().send(packet, () -> {
+            Runnable delivery = () -> {
                 receiver.raiseSchemaFence(schemaFence);
                 deliver(receiver, nodeId, receiverLoopIndex, envelope);
-            });
+            };
+            if (cpuMeter.isRunning()) {
+                cpuMeter.chargeWork(Work.LISTED_TOKEN, getTokens(content).length);
+                sendBuffer.add(packet, envelope.byteCount(), delivery);
+            } else {
+                cluster.getNetwork().send(packet, delivery);
+            }
         }
+    }
+
+    @Override
+    public void flush() {
+        sendBuffer.flush();
+    }
+
+    /** Occupies this loop with {@code work} that does not reach its engine. */
+    public void addWork(Work work) {
+        tasks.addBusyMicros(Math.round(work.getNanos() * process.getMachine().getCpuCostFactor() / 1_000));
+    }
+
+    /** The CPU time that this loop has used. */
+    public long getBusyMicros() {
+        return tasks.getTotalBusyMicros();
+    }
+
+    private long poll() {
+        long nextPollMicros = engine.poll();
+        // The unsynced bytes only fall at a sync, and their rise since the last iteration is what this one has
+        // appended.
+        cpuMeter.chargeWork(Work.BYTE, Math.max(0, getUnsyncedBytes() - chargedJournalBytes));
+        chargedJournalBytes = getUnsyncedBytes();
+        flush();
+        return nextPollMicros;
+    }
+
+    private void chargeReceipt(Envelope envelope) {
+        cpuMeter.chargeWork(Work.MESSAGE_RECEIVED, 1);
+        if (envelope.sender().getNodeId() != getNodeId()) {
+            cpuMeter.chargeWork(Work.BYTE, envelope.byteCount());
+        }
+        Topology topology = cluster.getControlPlane().getTopology();
+        for (long token : getTokens(getContent(envelope.message()))) {
+            int range = topology.ranges().getRange(token);
+            boolean isReplica = Ranges.getLoopIndex(range, process.getLoops().size()) == loopIndex
+                    && topology.getPlacement(range).isHolder(getNodeId());
+            cpuMeter.chargeWork(isReplica ? Work.REPLICATED_TOKEN : Work.LISTED_TOKEN, 1);
+        }
+    }
+
+    private static long[] getTokens(Message message) {
+        return message instanceof Message.ForTokens forTokens ? forTokens.tokens() : new long[0];
     }
 
     private void deliver(Machine machine, int nodeId, int receiverLoopIndex, Envelope envelope) {
@@ -225,6 +285,9 @@ public final class EngineLoop implements Replica, Network {
             environment.trace().log(this, "receives from " + sender, message);
         }
         cluster.getClaims().reportStep(claim -> claim.onReceive(this, sender.getNodeId(), message));
+        if (cpuMeter.isRunning()) {
+            chargeReceipt(envelope);
+        }
         engine.prefetch(message);
         engine.receive(sender.getNodeId(), envelope.progress().incarnation(), sender.loopIndex, envelope.message());
         cluster.getClaims().reportStep(claim -> claim.onHandled(this, sender.getNodeId(), message));

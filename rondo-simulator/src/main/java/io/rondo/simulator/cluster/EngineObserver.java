@@ -57,6 +57,7 @@ final class EngineObserver implements Observer {
     @Override
     public void onProposed(TxnId id, long[] tokens, int commandCount) {
         trace.log(loop, "proposes", id, tokens);
+        cluster.getCpuMeter().chargeWork(CpuMeter.Work.PROPOSED_TOKEN, tokens.length);
         checker.checkProposal(id, tokens);
         cluster.reportStep(process.getMachine(), Step.PROPOSAL);
     }

@@ -25,6 +25,7 @@ public final class Machine {
     private final Cluster cluster;
     private final Environment environment;
     private final int number;
+    private final NetworkInterface networkInterface;
     private DataDirectory dataDirectory;
     private @Nullable Path rowDirectory;
     private @Nullable NodeProcess process;
@@ -36,6 +37,7 @@ public final class Machine {
     private int bootCount;
     private long extraSyncMicros;
     private long taskMicros;
+    private double cpuCostFactor;
     private long schemaFence;
     private long ttlDelayMicros;
     private boolean isBacklogged;
@@ -47,6 +49,7 @@ public final class Machine {
         this.cluster = cluster;
         this.environment = cluster.getEnvironment();
         this.number = number;
+        this.networkInterface = new NetworkInterface(environment, cluster.getNetwork());
         this.dataDirectory = DataDirectory.createEmpty(loopCount);
     }
 
@@ -108,6 +111,7 @@ public final class Machine {
         if (process != null) {
             process.terminate();
             process = null;
+            networkInterface.closeConnections();
         }
         if (kind != CrashKind.KILL) {
             marker = null;
@@ -174,6 +178,22 @@ public final class Machine {
     public void setTaskMicros(long taskMicros) {
         environment.trace().log(this, "has task time", taskMicros);
         this.taskMicros = taskMicros;
+    }
+
+    /**
+     * Multiplies the costs of {@link CpuMeter.Work}. With the default of 0, work takes no time, and messages bypass the
+     * {@link #getNetworkInterface network interface}.
+     */
+    public void setCpuCostFactor(double cpuCostFactor) {
+        this.cpuCostFactor = cpuCostFactor;
+    }
+
+    public double getCpuCostFactor() {
+        return cpuCostFactor;
+    }
+
+    public NetworkInterface getNetworkInterface() {
+        return networkInterface;
     }
 
     public void setBacklogged(boolean isBacklogged) {

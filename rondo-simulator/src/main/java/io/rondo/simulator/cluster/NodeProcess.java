@@ -73,12 +73,12 @@ public final class NodeProcess {
     }
 
     public long getMonotonicMicros() {
-        return environment.getNowMicros() - monotonicOriginMicros;
+        return environment.getNowMicros() + cluster.getCpuMeter().getElapsedMicros() - monotonicOriginMicros;
     }
 
     /** Runs {@code task} after {@code delayMicros}, later if the process is paused then, and never if it has ended. */
     public void schedule(long delayMicros, Runnable task) {
-        environment.queue().schedule(delayMicros, () -> {
+        environment.queue().schedule(cluster.getCpuMeter().getElapsedMicros() + delayMicros, () -> {
             if (isPaused) {
                 pausedTasks.add(task);
             } else if (isAlive) {

@@ -46,6 +46,11 @@ public final class SimulatedNetwork {
                 .schedule(arrivalMicros - environment.getNowMicros(), () -> applyRules(rules, 0, packet, delivery));
     }
 
+    /** Ends a transmission whose time a {@link NetworkInterface} has determined. */
+    void deliver(Packet packet, Runnable delivery) {
+        applyRules(rules, 0, packet, delivery);
+    }
+
     /** Runs {@code delivery} after {@code delayMicros}, or at {@link #deliverDelayedPackets} if that comes first. */
     public void delay(long delayMicros, Runnable delivery) {
         Object key = new Object();

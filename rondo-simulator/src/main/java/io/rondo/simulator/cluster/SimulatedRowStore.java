@@ -39,11 +39,13 @@ final class SimulatedRowStore implements RowStore {
 
     @Override
     public void write(long journalPosition, List<Write> writes) {
+        process.getCluster().getCpuMeter().chargeWork(CpuMeter.Work.ROW_WRITE, writes.size());
         table.write(journalPosition, writes);
     }
 
     @Override
     public void read(List<Span> spans, int maxBytes, Consumer<@Nullable List<Page>> callback) {
+        process.getCluster().getCpuMeter().chargeWork(CpuMeter.Work.ROW_READ, spans.size());
         if (!environment.random().nextChance(environment.parameters().delayedReadShare())) {
             callback.accept(readPages(spans, maxBytes));
             return;

@@ -16,6 +16,7 @@ public final class TaskLoop {
     private final Queue<Runnable> tasks = new ArrayDeque<>();
     private boolean isIterationScheduled;
     private long busyUntilMicros;
+    private long totalBusyMicros;
     private long pollMicros = NEVER;
     private long timerMicros = NEVER;
 
@@ -39,14 +40,35 @@ public final class TaskLoop {
         }
     }
 
+    /** Delays the next iteration by {@code durationMicros} of other work. */
+    void addBusyMicros(long durationMicros) {
+        if (durationMicros > 0) {
+            busyUntilMicros = Math.max(busyUntilMicros, process.getMonotonicMicros()) + durationMicros;
+            totalBusyMicros += durationMicros;
+        }
+    }
+
+    long getTotalBusyMicros() {
+        return totalBusyMicros;
+    }
+
     private void runIteration() {
+        // The end of the previous iteration is unknown to a wake-up during it.
+        long remainingMicros = busyUntilMicros - process.getMonotonicMicros();
+        if (remainingMicros > 0 && process.getMachine().getCpuCostFactor() > 0) {
+            process.schedule(remainingMicros, this::runIteration);
+            return;
+        }
         isIterationScheduled = false;
         busyUntilMicros = process.getMonotonicMicros()
                 + tasks.size() * process.getMachine().getTaskMicros();
+        CpuMeter cpuMeter = process.getCluster().getCpuMeter();
+        cpuMeter.startIteration(process.getMachine().getCpuCostFactor());
         for (int remainingCount = tasks.size(); remainingCount > 0; remainingCount--) {
             tasks.remove().run();
         }
         pollMicros = poller.getAsLong();
+        addBusyMicros(cpuMeter.finishIteration());
         startTimer();
     }
 

@@ -6,7 +6,7 @@ import java.util.function.BooleanSupplier;
 /** Simulated time. Tasks run in the order of their times, and of their scheduling where times are equal. */
 public final class EventQueue {
     /** About 100 times what a run needs. It turns a livelock that consumes no time into a violation. */
-    private static final long MAX_TASK_COUNT = 20_000_000;
+    private static final long DEFAULT_MAX_TASK_COUNT = 20_000_000;
 
     private record Entry(long micros, long sequence, Runnable task) implements Comparable<Entry> {
         @Override
@@ -18,14 +18,19 @@ public final class EventQueue {
     private final PriorityQueue<Entry> entries = new PriorityQueue<>();
     private long nowMicros;
     private long taskCount;
+    private long maxTaskCount = DEFAULT_MAX_TASK_COUNT;
 
     public long getNowMicros() {
         return nowMicros;
     }
 
+    public void setMaxTaskCount(long maxTaskCount) {
+        this.maxTaskCount = maxTaskCount;
+    }
+
     public void schedule(long delayMicros, Runnable task) {
-        if (++taskCount > MAX_TASK_COUNT) {
-            throw Invariant.PROGRESS.createViolation("the run scheduled more than %d tasks", MAX_TASK_COUNT);
+        if (++taskCount > maxTaskCount) {
+            throw Invariant.PROGRESS.createViolation("the run scheduled more than %d tasks", maxTaskCount);
         }
         entries.add(new Entry(nowMicros + delayMicros, taskCount, task));
     }

@@ -2,6 +2,7 @@ package io.rondo.simulator.ring;
 
 import static java.util.Objects.requireNonNull;
 
+import io.rondo.protocol.api.CommandDecoder;
 import io.rondo.protocol.api.DiskEvidence;
 import io.rondo.protocol.host.Clock;
 import io.rondo.protocol.message.Message;
@@ -37,6 +38,7 @@ public final class StaticRing implements ControlPlane {
     private final Map<Integer, DiskEvidence> evidenceByNodeId = new HashMap<>();
     private final Topology initialTopology;
     private Topology topology;
+    private CommandDecoder commandDecoder = CqlWorkload::decodeCommand;
     private boolean mayHaveLegacyTimestamps;
 
     public StaticRing(Topology initialTopology) {
@@ -64,7 +66,7 @@ public final class StaticRing implements ControlPlane {
                 nodeId,
                 incarnationsByNodeId.merge(nodeId, 1, Integer::sum),
                 new MachineClock(process, mayHaveLegacyTimestamps),
-                CqlWorkload::decodeCommand,
+                commandDecoder,
                 (peerNodeId, _) -> fetchTopology(process, peerNodeId),
                 _ -> {});
         process.startEngines(context, getKnownTopology(nodeId), evidenceByNodeId.remove(nodeId));
@@ -90,6 +92,11 @@ public final class StaticRing implements ControlPlane {
     @Override
     public boolean isPeriodic(Message message) {
         return false;
+    }
+
+    /** Applies to the processes that start from now on. */
+    public void setCommandDecoder(CommandDecoder commandDecoder) {
+        this.commandDecoder = commandDecoder;
     }
 
     /** Makes the next start of {@code nodeId} one without a marker. */

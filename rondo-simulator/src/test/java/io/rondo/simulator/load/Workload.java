@@ -1,0 +1,114 @@
+package io.rondo.simulator.load;
+
+import io.rondo.protocol.row.Span;
+import io.rondo.simulator.core.SeededRandom;
+import io.rondo.simulator.workload.History;
+import io.rondo.simulator.workload.Operation;
+import io.rondo.simulator.workload.Statement;
+import io.rondo.simulator.workload.TestRows;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.IntStream;
+
+/** Draws the operations of a workload of {@code rondo bench}. A player has the same token in every workload. */
+final class Workload {
+    enum Kind {
+        /** 60% reads and 40% writes of one player. */
+        MAIN(320),
+        WRITE(320),
+        DROP(300),
+        TRADE(420);
+
+        private final int commandBytes;
+
+        Kind(int commandBytes) {
+            this.commandBytes = commandBytes;
+        }
+    }
+
+    private static final int PAYLOAD_ROW = 2, ITEM_ROW = 3;
+    private static final int PAYLOAD_BYTES = 200, ITEM_BYTES = 40;
+
+    private final Kind kind;
+    private final History history;
+    private final SeededRandom random;
+    private final int firstPlayer;
+    private final int valueBytes;
+    private final long dropToken;
+    private final double[] cumulativeWeights;
+
+    Workload(Options options, History history, SeededRandom random) {
+        this.kind = Kind.valueOf(options.getKind().toUpperCase(Locale.ROOT));
+        this.history = history;
+        this.random = random;
+        this.firstPlayer = options.getInt("first", 0);
+        this.valueBytes = options.getInt("bytes", PAYLOAD_BYTES);
+        this.dropToken = getDropToken(options.getInt("item", 1));
+        double exponent = options.getDouble("zipf", 0);
+        cumulativeWeights = IntStream.rangeClosed(1, options.getInt("players", 20_000))
+                .mapToDouble(rank -> StrictMath.pow(rank, -exponent))
+                .toArray();
+        for (int index = 1; index < cumulativeWeights.length; index++) {
+            cumulativeWeights[index] += cumulativeWeights[index - 1];
+        }
+    }
+
+    static long getDropToken(int item) {
+        return HashCommon.murmurHash3((long) -item);
+    }
+
+    static long getPlayerToken(int player) {
+        return HashCommon.murmurHash3(player + 1L);
+    }
+
+    int getCommandBytes() {
+        return kind.commandBytes + valueBytes - PAYLOAD_BYTES;
+    }
+
+    Operation startOperation() {
+        long token = drawPlayerToken();
+        return switch (kind) {
+            case MAIN -> random.nextInt(100) < 60 ? startRead(token) : startWrite(token);
+            case WRITE -> startWrite(token);
+            case DROP ->
+                history.startCommand(
+                        List.of(Statement.createAppend(dropToken), Statement.createAppend(token), putItem(token)));
+            case TRADE -> startTrade(token);
+        };
+    }
+
+    private Operation startRead(long token) {
+        return history.startRead(List.of(
+                Span.ofInterval(TestRows.getKey(token, TestRows.VERSION_ROW), TestRows.getKey(token, ITEM_ROW))));
+    }
+
+    private Operation startWrite(long token) {
+        return history.startCommand(List.of(
+                new Statement(Statement.Kind.GET, token, 1, 0),
+                new Statement(Statement.Kind.PUT, token, PAYLOAD_ROW, valueBytes)));
+    }
+
+    private Operation startTrade(long sellerToken) {
+        long buyerToken = drawPlayerToken();
+        while (buyerToken == sellerToken) {
+            buyerToken = drawPlayerToken();
+        }
+        return history.startCommand(List.of(
+                new Statement(Statement.Kind.DELETE, sellerToken, ITEM_ROW, 0),
+                putItem(buyerToken),
+                Statement.createAppend(buyerToken),
+                Statement.createAppend(sellerToken)));
+    }
+
+    private static Statement putItem(long token) {
+        return new Statement(Statement.Kind.PUT, token, ITEM_ROW, ITEM_BYTES);
+    }
+
+    private long drawPlayerToken() {
+        int index = Arrays.binarySearch(
+                cumulativeWeights, random.nextDouble(cumulativeWeights[cumulativeWeights.length - 1]));
+        return getPlayerToken(firstPlayer + (index < 0 ? -index - 1 : index));
+    }
+}
