@@ -33,8 +33,10 @@ import io.rondo.protocol.message.NewerEpoch;
 import io.rondo.protocol.message.NoOutcome;
 import io.rondo.protocol.message.NoticeStored;
 import io.rondo.protocol.message.Outcome;
+import io.rondo.protocol.message.OutcomeDecided;
 import io.rondo.protocol.message.OutcomeQuery;
 import io.rondo.protocol.message.OutcomeStored;
+import io.rondo.protocol.message.PartQuery;
 import io.rondo.protocol.message.Ping;
 import io.rondo.protocol.message.Pong;
 import io.rondo.protocol.message.PreAccept;
@@ -58,6 +60,7 @@ import io.rondo.protocol.message.Rows;
 import io.rondo.protocol.message.RowsTooLarge;
 import io.rondo.protocol.message.Scrub;
 import io.rondo.protocol.message.ScrubReply;
+import io.rondo.protocol.message.StoreParts;
 import io.rondo.protocol.message.Survey;
 import io.rondo.protocol.message.SurveyReply;
 import io.rondo.protocol.message.SurveyReport;
@@ -128,6 +131,7 @@ final class Dispatcher {
         switch (message) {
             case PreAccept preAccept -> onPreAccept(sender, preAccept);
             case ApplyDelta delta -> onApplyDelta(sender, delta);
+            case StoreParts _, OutcomeDecided _, PartQuery _ -> {}
             case Outcome outcome -> onOutcome(sender, outcome);
             case Commit commit -> {
                 components.learner.onCommit(commit);

@@ -6,12 +6,27 @@ import io.rondo.protocol.codec.TxnCodec;
 import io.rondo.protocol.txn.Acceptance;
 import io.rondo.protocol.txn.Definition;
 import io.rondo.protocol.txn.TxnId;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Proposes a decision. Only an invalidation may lack the definition. */
 public record Accept(
         TxnId id, long[] tokens, Acceptance value, @Nullable Definition definition)
-        implements Message.ForTransaction, Message.Request {
+        implements Message.Sliceable, Message.Request {
+
+    @Override
+    public Accept select(int[] indexes) {
+        long[] selected = selectTokens(indexes);
+        return new Accept(
+                id,
+                selected,
+                value,
+                definition == null
+                        ? null
+                        : definition.select(LongStream.of(selected)
+                                .mapToInt(definition::indexOf)
+                                .toArray()));
+    }
 
     @Override
     public void writeTo(ByteWriter buffer) {

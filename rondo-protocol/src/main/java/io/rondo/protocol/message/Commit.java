@@ -8,13 +8,13 @@ import io.rondo.protocol.txn.Dependencies;
 import io.rondo.protocol.txn.Timestamp;
 import io.rondo.protocol.txn.TxnId;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * The decision to commit at {@code micros}, with the dependencies of each token. If the definition has an anchor, it only orders the
  * transaction: that commits at {@code micros} or becomes invalid.
  */
-public record Commit(Definition definition, long micros, List<Dependencies> dependencies)
-        implements Message.ForTransaction {
+public record Commit(Definition definition, long micros, List<Dependencies> dependencies) implements Message.Sliceable {
     @Override
     public TxnId id() {
         return definition.id();
@@ -27,6 +27,16 @@ public record Commit(Definition definition, long micros, List<Dependencies> depe
 
     public Timestamp getTimestamp() {
         return id().toTimestamp(micros);
+    }
+
+    @Override
+    public Commit select(int[] indexes) {
+        return new Commit(
+                definition.select(indexes),
+                micros,
+                IntStream.of(definition.addAnchorIndex(indexes))
+                        .mapToObj(dependencies::get)
+                        .toList());
     }
 
     @Override

@@ -5,8 +5,13 @@ import io.rondo.protocol.bytes.ByteWriter;
 import io.rondo.protocol.codec.TxnCodec;
 import io.rondo.protocol.txn.TxnId;
 
-/** The decision that a transaction never commits. */
-public record Invalidate(TxnId id, long[] tokens) implements Message.ForTransaction, Message.Counted {
+/** The decision that a transaction never commits. For a {@linkplain TxnId#isSliced sliced} one, it holds only on {@code tokens}. */
+public record Invalidate(TxnId id, long[] tokens) implements Message.Sliceable, Message.Counted {
+
+    @Override
+    public Invalidate select(int[] indexes) {
+        return new Invalidate(id, selectTokens(indexes));
+    }
 
     @Override
     public void writeTo(ByteWriter buffer) {

@@ -16,17 +16,21 @@ public sealed interface Message permits Message.ForTokens, Message.ForRange, Mes
     sealed interface ForTokens extends Message
             permits ForTransaction, DelegatedRead, Fetch, ForwardedCommands, ForwardedRead, Probe {
         long[] tokens();
+
+        /** The tokens whose replicas handle this message. */
+        default long[] getDestinationTokens() {
+            return tokens();
+        }
     }
 
     /** Concerns one transaction on some of its tokens. */
     sealed interface ForTransaction extends ForTokens
-            permits Accept,
-                    ApplyDelta,
-                    Commit,
-                    Invalidate,
+            permits ApplyDelta,
                     Outcome,
+                    OutcomeDecided,
                     OutcomeQuery,
-                    PreAccept,
+                    PartQuery,
+                    Sliceable,
                     ReadCommandRows,
                     ReadEarly,
                     ReadRows,
@@ -36,6 +40,20 @@ public sealed interface Message permits Message.ForTokens, Message.ForRange, Mes
         @Override
         default int epoch() {
             return id().getEpoch();
+        }
+    }
+
+    /** If its transaction is {@linkplain TxnId#isSliced sliced}, {@code Outbox} sends each node only the slice of that node's tokens. */
+    sealed interface Sliceable extends ForTransaction permits Accept, Commit, Invalidate, PreAccept, StoreParts {
+        /** The same message about the tokens at the ascending {@code indexes}. A definition keeps its anchor too. */
+        Sliceable select(int[] indexes);
+
+        default long[] selectTokens(int[] indexes) {
+            long[] selected = new long[indexes.length];
+            for (int index = 0; index < indexes.length; index++) {
+                selected[index] = tokens()[indexes[index]];
+            }
+            return selected;
         }
     }
 

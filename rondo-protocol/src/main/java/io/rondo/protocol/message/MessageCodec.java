@@ -75,7 +75,10 @@ public final class MessageCodec {
             new Type(CommandResults.class, CommandResults::readFrom),
             new Type(ReadEarly.class, ReadEarly::readFrom),
             new Type(CrashVectorEnvelope.class, CrashVectorEnvelope::readFrom),
-            new Type(CrashVectorAck.class, CrashVectorAck::readFrom));
+            new Type(CrashVectorAck.class, CrashVectorAck::readFrom),
+            new Type(StoreParts.class, StoreParts::readFrom),
+            new Type(OutcomeDecided.class, OutcomeDecided::readFrom),
+            new Type(PartQuery.class, PartQuery::readFrom));
 
     private static final ClassValue<Integer> TYPE_INDEXES = new ClassValue<>() {
         @Override

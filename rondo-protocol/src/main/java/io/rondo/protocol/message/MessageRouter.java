@@ -8,7 +8,7 @@ public record MessageRouter(Ranges ranges, int loopCount) {
     public long selectLoops(Message message) {
         return switch (message) {
             case Probe probe -> selectOwner(ranges.getRange(probe.firstToken()));
-            case Message.ForTokens forTokens -> selectOwners(forTokens.tokens());
+            case Message.ForTokens forTokens -> selectOwners(forTokens.getDestinationTokens());
             case Message.ForRange forRange -> selectOwner(forRange.range());
             case ResponseQuery query -> selectOwner(query.range());
             case Ping ping -> selectOwner(ping.range());

@@ -3,6 +3,7 @@ package io.rondo.protocol.message;
 import io.rondo.protocol.bytes.ByteReader;
 import io.rondo.protocol.bytes.ByteWriter;
 import io.rondo.protocol.codec.TxnCodec;
+import io.rondo.protocol.txn.Definition;
 import io.rondo.protocol.txn.Effect;
 import io.rondo.protocol.txn.TokenOutcome;
 import io.rondo.protocol.txn.TxnId;
@@ -19,7 +20,8 @@ public final class OutcomeCodec {
         List<Effect> effects = buffer.readList(TxnCodec::readEffect);
         List<byte[]> results = buffer.readList(ByteReader::readBytes);
         if (!buffer.readBoolean()) {
-            return new StoreOutcome(id, micros, tokens, effects, results);
+            return new StoreOutcome(
+                    id, micros, tokens, effects, results, id.isSliced() ? buffer.readInt() : Definition.NO_ANCHOR);
         }
         return effects.isEmpty()
                 ? new OutcomeReplicated(id, micros, tokens)

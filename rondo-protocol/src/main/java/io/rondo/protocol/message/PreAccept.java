@@ -13,7 +13,7 @@ import io.rondo.protocol.txn.TxnId;
  * @param schemaVersion the lowest schema version of the commands
  */
 public record PreAccept(Definition definition, long[] readerNodeIds, long schemaVersion)
-        implements Message.ForTransaction, Message.Request {
+        implements Message.Sliceable, Message.Request {
     @Override
     public TxnId id() {
         return definition.id();
@@ -22,6 +22,11 @@ public record PreAccept(Definition definition, long[] readerNodeIds, long schema
     @Override
     public long[] tokens() {
         return definition.tokens();
+    }
+
+    @Override
+    public PreAccept select(int[] indexes) {
+        return new PreAccept(definition.select(indexes), new long[0], schemaVersion);
     }
 
     @Override

@@ -2,20 +2,52 @@ package io.rondo.protocol.message;
 
 import io.rondo.protocol.bytes.ByteReader;
 import io.rondo.protocol.bytes.ByteWriter;
+import io.rondo.protocol.txn.Definition;
 import io.rondo.protocol.txn.Effect;
 import io.rondo.protocol.txn.TokenOutcome;
 import io.rondo.protocol.txn.TxnId;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The whole outcome of a transaction with several tokens, which is not known to be replicated. The response is {@link OutcomeStored}.
  *
+ * @param tokens of a sliced transaction, those that are not omitted
  * @param effects one for each of {@code tokens}
+ * @param anchorIndex the index of the anchor of a sliced transaction, or {@link Definition#NO_ANCHOR}. Only that token's replicas get this
+ *     message, and the others get {@link StoreParts}.
  */
-public record StoreOutcome(TxnId id, long micros, long[] tokens, List<Effect> effects, List<byte[]> results)
+public record StoreOutcome(
+        TxnId id, long micros, long[] tokens, List<Effect> effects, List<byte[]> results, int anchorIndex)
         implements Outcome {
+    public StoreOutcome(TxnId id, long micros, long[] tokens, List<Effect> effects, List<byte[]> results) {
+        this(id, micros, tokens, effects, results, Definition.NO_ANCHOR);
+    }
+
+    /** This outcome of a sliced transaction as its anchor stores it. It has no results, because only their coordinator needs them. */
+    public StoreOutcome withAnchor(long anchorToken) {
+        return new StoreOutcome(id, micros, tokens, effects, List.of(), Arrays.binarySearch(tokens, anchorToken));
+    }
+
+    public long getAnchorToken() {
+        return tokens[anchorIndex];
+    }
+
+    @Override
+    public long[] getDestinationTokens() {
+        return id.isSliced() ? new long[] {getAnchorToken()} : tokens;
+    }
+
+    /** The parts of a sliced transaction on all tokens but its anchor. */
+    public StoreParts getOtherParts() {
+        return new StoreParts(id, micros, getAnchorToken(), tokens, effects)
+                .select(IntStream.range(0, tokens.length)
+                        .filter(index -> index != anchorIndex)
+                        .toArray());
+    }
+
     @Override
     public @Nullable TokenOutcome findPart(long token) {
         int index = Arrays.binarySearch(tokens, token);
@@ -44,5 +76,8 @@ public record StoreOutcome(TxnId id, long micros, long[] tokens, List<Effect> ef
     @Override
     public void writeTo(ByteWriter buffer) {
         OutcomeCodec.writeFields(buffer, id, micros, tokens, effects, results, false);
+        if (id.isSliced()) {
+            buffer.writeInt(anchorIndex);
+        }
     }
 }

@@ -199,7 +199,7 @@ public final class RestartHandshake {
                 .forEach(id -> survivors.merge(
                         id.getIncarnation(),
                         id,
-                        (first, second) -> first.sequence() > second.sequence() ? first : second));
+                        (first, second) -> first.getSerial() > second.getSerial() ? first : second));
         return new Notice(self.getNodeId(), self.getIncarnation(), List.copyOf(survivors.values()));
     }
 

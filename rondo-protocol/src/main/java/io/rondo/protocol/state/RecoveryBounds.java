@@ -23,7 +23,7 @@ final class RecoveryBounds {
         TxnId latest = latestByCoordinator.get(Address.ofCoordinator(id));
         return latest != null
                 && (id.getIncarnation() == latest.getIncarnation()
-                        ? id.sequence() <= latest.sequence()
+                        ? id.getSerial() <= latest.getSerial()
                         : id.getIncarnation() < latest.getIncarnation());
     }
 

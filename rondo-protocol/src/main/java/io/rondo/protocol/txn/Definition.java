@@ -27,6 +27,40 @@ public record Definition(
         this(id, tokens, isMember, commands, false, NO_ANCHOR);
     }
 
+    /** The definition of a {@linkplain TxnId#isSliced sliced} transaction. It has no commands, since only its coordinator executes it. */
+    public static Definition createSliced(TxnId id, long[] tokens, boolean[] isMember, int anchorIndex) {
+        return new Definition(id, tokens, isMember, List.of(), false, anchorIndex);
+    }
+
+    /** The slice of this sliced definition that has the anchor and the tokens at the ascending {@code indexes}. */
+    public Definition select(int[] indexes) {
+        int[] selected = addAnchorIndex(indexes);
+        long[] selectedTokens = new long[selected.length];
+        boolean[] isSelectedMember = new boolean[selected.length];
+        for (int index = 0; index < selected.length; index++) {
+            selectedTokens[index] = tokens[selected[index]];
+            isSelectedMember[index] = isMember[selected[index]];
+        }
+        return createSliced(id, selectedTokens, isSelectedMember, Arrays.binarySearch(selected, anchorIndex));
+    }
+
+    /** The slice that has {@code token} and the anchor. */
+    public Definition selectToken(long token) {
+        return select(new int[] {indexOf(token)});
+    }
+
+    /** The union of the ascending {@code indexes} and {@link #anchorIndex}. */
+    public int[] addAnchorIndex(int[] indexes) {
+        int position = -Arrays.binarySearch(indexes, anchorIndex) - 1;
+        if (position < 0) {
+            return indexes;
+        }
+        int[] extended = Arrays.copyOf(indexes, indexes.length + 1);
+        System.arraycopy(indexes, position, extended, position + 1, indexes.length - position);
+        extended[position] = anchorIndex;
+        return extended;
+    }
+
     public boolean hasAnchor() {
         return anchorIndex != NO_ANCHOR;
     }

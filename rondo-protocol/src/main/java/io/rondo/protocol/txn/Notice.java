@@ -18,6 +18,6 @@ public record Notice(int nodeId, int incarnation, List<TxnId> survivors) {
         return supersedes(id)
                 && survivors.stream()
                         .noneMatch(last ->
-                                last.getIncarnation() == id.getIncarnation() && id.sequence() <= last.sequence());
+                                last.getIncarnation() == id.getIncarnation() && id.getSerial() <= last.getSerial());
     }
 }

@@ -8,12 +8,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param micros the proposed timestamp {@code t0}
  * @param origin the coordinator's node ID and incarnation, and the topology epoch; never 0
- * @param sequence unique in the incarnation, and increasing in the journal order of each event loop
+ * @param sequence the {@linkplain #getSerial serial number}, and the flag of a {@linkplain #isSliced sliced} transaction
  */
 public record TxnId(long micros, long origin, long sequence) {
     public static final int MAX_NODE_ID = (1 << 19) - 1;
     public static final int MAX_INCARNATION = (1 << 20) - 1;
     public static final int MAX_EPOCH = (1 << 24) - 1;
+
+    private static final long SLICED_FLAG = 1L << 62;
 
     public static TxnId create(long micros, int nodeId, int incarnation, int epoch, long sequence) {
         return new TxnId(micros, createOrigin(nodeId, incarnation, epoch), sequence);
@@ -26,6 +28,24 @@ public record TxnId(long micros, long origin, long sequence) {
     /** The {@code count}th sequence of the event loop {@code loopIndex}. */
     public static long createSequence(long count, int loopIndex) {
         return count * Long.SIZE + loopIndex;
+    }
+
+    /** The same ID for a sliced transaction, which requires the feature level of release 0.8.0. */
+    public TxnId toSliced() {
+        return new TxnId(micros, origin, sequence | SLICED_FLAG);
+    }
+
+    /**
+     * Whether each replica gets only the slice of its own tokens. Replicas keep a separate state for each token of such a transaction,
+     * which can be invalid on some and committed on others. The flag is in the ID because a replica may know nothing else.
+     */
+    public boolean isSliced() {
+        return (sequence & SLICED_FLAG) != 0;
+    }
+
+    /** Unique in the incarnation, and increasing in the journal order of each event loop. */
+    public long getSerial() {
+        return sequence & ~SLICED_FLAG;
     }
 
     /** The event loop of the coordinator. */
@@ -62,6 +82,7 @@ public record TxnId(long micros, long origin, long sequence) {
 
     @Override
     public String toString() {
-        return "n" + getNodeId() + "." + getIncarnation() + "#" + sequence + "@" + micros + "e" + getEpoch();
+        return "n" + getNodeId() + "." + getIncarnation() + (isSliced() ? "#s" : "#") + getSerial() + "@" + micros + "e"
+                + getEpoch();
     }
 }
