@@ -34,6 +34,7 @@ import io.rondo.protocol.read.ReadBatcher;
 import io.rondo.protocol.read.Reader;
 import io.rondo.protocol.recovery.FrontierFetcher;
 import io.rondo.protocol.recovery.OutcomeSearch;
+import io.rondo.protocol.recovery.PartSource;
 import io.rondo.protocol.recovery.Recoverer;
 import io.rondo.protocol.recovery.Resolver;
 import io.rondo.protocol.recovery.TakeoverPolicy;
@@ -117,6 +118,7 @@ final class Components {
     final Executor executor;
     final Resolver resolver;
     final FrontierFetcher frontierFetcher;
+    final PartSource partSource;
     final OutcomeSearch outcomeSearch;
     final Coordinator coordinator;
     final Batcher batcher;
@@ -217,7 +219,17 @@ final class Components {
                 self, settings, ring, scheduler, roundTrips, retransmitter, throttle, outbox, observer);
         TakeoverPolicy takeover = new TakeoverPolicy(self, settings, ring, scheduler, failureDetector, roundTrips);
         Recoverer recoverer = new Recoverer(
-                self, settings, ring, scheduler, roundTrips, retransmitter, flowControl, outbox, observer, random);
+                self,
+                settings,
+                ring,
+                scheduler,
+                roundTrips,
+                retransmitter,
+                flowControl,
+                outbox,
+                observer,
+                random,
+                replicator);
         resolver = new Resolver(
                 self,
                 settings,
@@ -234,8 +246,10 @@ final class Components {
                 state,
                 replicator,
                 this::executeForCoordinator);
-        frontierFetcher = new FrontierFetcher(ring, scheduler, roundTrips, state, decisions, watermarks, resolver);
+        frontierFetcher = new FrontierFetcher(
+                ring, scheduler, roundTrips, state, decisions, watermarks, resolver, this::skipLostFrontier);
         waits = new DependencyWaits(settings, ring, scheduler, roundTrips, retransmitter, state, frontierFetcher);
+        partSource = new PartSource(ring, throttle, outbox, observer, state, waits, resolver);
         StallDetector stalls = new StallDetector(settings, ring, scheduler, roundTrips, state, waits);
         voteDeferral = new VoteDeferral(settings.limits(), ring, scheduler, observer, state, waits, stalls);
         memoryGuard = new MemoryGuard(self, settings, ring, scheduler, journal, rowStore, diskSpaceGuard, state);
@@ -451,5 +465,9 @@ final class Components {
 
     private void requestBarrier(RangeState range, long minMicros) {
         barriers.requestRound(range, minMicros);
+    }
+
+    private void skipLostFrontier(RangeState range, long token, Timestamp frontier) {
+        completion.skipLostFrontier(range, token, frontier);
     }
 }

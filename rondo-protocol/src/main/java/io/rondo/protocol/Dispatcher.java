@@ -4,6 +4,7 @@ import io.rondo.protocol.api.Command;
 import io.rondo.protocol.execution.Program;
 import io.rondo.protocol.message.Accept;
 import io.rondo.protocol.message.Accepted;
+import io.rondo.protocol.message.AnchorFinished;
 import io.rondo.protocol.message.ApplyDelta;
 import io.rondo.protocol.message.Archived;
 import io.rondo.protocol.message.Backoff;
@@ -60,6 +61,7 @@ import io.rondo.protocol.message.Rows;
 import io.rondo.protocol.message.RowsTooLarge;
 import io.rondo.protocol.message.Scrub;
 import io.rondo.protocol.message.ScrubReply;
+import io.rondo.protocol.message.StoreOutcome;
 import io.rondo.protocol.message.StoreParts;
 import io.rondo.protocol.message.Survey;
 import io.rondo.protocol.message.SurveyReply;
@@ -131,7 +133,12 @@ final class Dispatcher {
         switch (message) {
             case PreAccept preAccept -> onPreAccept(sender, preAccept);
             case ApplyDelta delta -> onApplyDelta(sender, delta);
-            case StoreParts _, OutcomeDecided _, PartQuery _ -> {}
+            case StoreParts parts -> {
+                components.learner.onParts(sender, parts, components.resolver::onDecision);
+                components.relay.relayDecision(sender, parts);
+            }
+            case OutcomeDecided decided -> onOutcomeDecided(sender, decided);
+            case PartQuery query -> components.partSource.onQuery(sender, query);
             case Outcome outcome -> onOutcome(sender, outcome);
             case Commit commit -> {
                 components.learner.onCommit(commit);
@@ -225,6 +232,7 @@ final class Dispatcher {
                 components.replicator.onStored(sender, stored);
                 components.coordinator.onStored(sender, stored.id(), stored.tokens());
             }
+            case AnchorFinished reply -> components.resolver.onAnchorFinished(reply);
             case NoOutcome reply -> components.outcomeSearch.onNoOutcome(sender, reply);
             case Promise promise -> components.resolver.onPromise(sender, promise);
             case Refusal refusal -> onRefusal(sender, refusal);
@@ -271,10 +279,21 @@ final class Dispatcher {
 
     /** Without the definition, this replica has the outcome already, or treats the message as lost. */
     private void onApplyDelta(Address sender, ApplyDelta delta) {
-        TxnState txn = components.state.findTxn(delta.id());
+        TxnState txn = components.state.findTxn(delta.id(), delta.tokens()[0]);
         Definition definition = txn == null ? null : txn.getDefinition();
         if (definition != null) {
             onOutcome(sender, delta.decode(definition));
+        }
+    }
+
+    /** Without the outcome, this replica treats the message as lost. */
+    private void onOutcomeDecided(Address sender, OutcomeDecided decided) {
+        TxnState txn = components.state.findTxn(decided.id(), decided.anchorToken());
+        byte[] accepted = txn == null ? null : txn.findAcceptedOutcome();
+        if (accepted != null) {
+            onOutcome(sender, StoreOutcome.decode(accepted));
+        } else if (txn != null && txn.getUnreplicatedOutcome() != null) {
+            onOutcome(sender, txn.getUnreplicatedOutcome());
         }
     }
 

@@ -30,6 +30,13 @@ public final class Campaign {
             Event.TRANSACTION_DOUBTED,
             Failure.CLOCK_UNCONFIRMED);
 
+    /** The events that only a recovery with data loss causes, which no campaign includes. */
+    private static final Set<Enum<?>> LOSS_EVENTS = Set.of(
+            Event.RECOVERY_FOUND_LOST_PART,
+            Event.LOST_FRONTIER_SKIPPED,
+            Event.PART_QUERY_ANSWERED,
+            Event.RECOVERY_FOUND_NO_PART);
+
     private static final Set<Enum<?>> ARCHIVE_EVENTS =
             Set.of(Event.ARCHIVE_TAKEOVER, Event.UNSEALED_OUTCOMES_DISCARDED);
 
@@ -58,6 +65,7 @@ public final class Campaign {
         Stream.concat(requiredEvents, Stream.of(ArchiveEvent.values()))
                 .filter(event ->
                         mode.hasArchive() || !(event instanceof ArchiveEvent || ARCHIVE_EVENTS.contains(event)))
+                .filter(event -> !LOSS_EVENTS.contains(event))
                 .filter(event -> mode.hasRingChanges() || !(event instanceof RingEvent || MOVE_EVENTS.contains(event)))
                 .forEach(event -> eventCounts.put(event.name(), 0L));
         if (mode.hasCql()) {

@@ -12,10 +12,11 @@ import io.rondo.protocol.runtime.Identity;
 import io.rondo.protocol.state.RangeState;
 import io.rondo.protocol.state.ReplicaState;
 import io.rondo.protocol.state.TokenEntry;
+import io.rondo.protocol.state.TokenState;
 import io.rondo.protocol.state.TxnState;
 import io.rondo.protocol.txn.Bound;
 import io.rondo.protocol.txn.Definition;
-import io.rondo.protocol.txn.TxnId;
+import io.rondo.protocol.txn.Timestamp;
 import io.rondo.protocol.txn.TxnRef;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -143,7 +144,7 @@ public final class Completion {
         List<TxnRef> unresolved = range == null ? List.of() : findUnresolved(range, witnessed);
         Map<Long, Long> microsByToken = new HashMap<>();
         for (TxnRef ref : unresolved) {
-            if (ref.id().micros() < overdueMicros && hasOtherRange(ref.id(), rangeIndex)) {
+            if (ref.id().micros() < overdueMicros && hasOtherRange(ref, rangeIndex)) {
                 microsByToken.put(ref.token(), micros);
             }
         }
@@ -154,8 +155,35 @@ public final class Completion {
         return microsByToken.size() > MAX_EXCEPTIONS ? Bound.of(micros) : Bound.of(micros, microsByToken);
     }
 
-    private boolean hasOtherRange(TxnId id, int rangeIndex) {
-        TxnState txn = state.findTxn(id);
+    /**
+     * Lets {@code token} reach {@code frontier} if a barrier shows that no transaction up to it is missing. After the loss of its anchor, a
+     * sliced transaction whose part no remaining replica has is omitted, although a later transaction may name it as its predecessor.
+     */
+    public void skipLostFrontier(RangeState range, long token, Timestamp frontier) {
+        Backlog backlog = ring.getLossCount() == 0 || !frontier.isSliced()
+                ? null
+                : backlogs.get(new BacklogKey(range.getIndex(), false));
+        TokenState tokenState = state.findToken(token);
+        if (backlog == null || tokenState == null || !range.isCurrent()) {
+            return;
+        }
+        Target target = backlog.newest != null
+                ? backlog.newest
+                : new Target(backlog.oldest.bound(), 0, List.copyOf(backlog.unresolved));
+        List<TxnRef> refs = findUnresolved(
+                range,
+                target.unresolved().stream().filter(ref -> ref.token() == token).toList());
+        if (frontier.micros() < target.bound().micros()
+                && refs.stream()
+                        .noneMatch(ref ->
+                                frontier.belongsTo(ref.id()) || state.isBlocking(range, token, ref.id(), frontier))) {
+            observer.countEvent(Event.LOST_FRONTIER_SKIPPED);
+            learner.raiseFrontier(tokenState, frontier);
+        }
+    }
+
+    private boolean hasOtherRange(TxnRef ref, int rangeIndex) {
+        TxnState txn = state.findTxn(ref.id(), ref.token());
         Definition definition = txn == null ? null : txn.getDefinition();
         StoreOutcome outcome = txn == null ? null : txn.getUnreplicatedOutcome();
         long[] tokens = outcome != null ? outcome.tokens() : definition != null ? definition.tokens() : new long[0];

@@ -415,7 +415,7 @@ final class Execution {
             return false;
         }
         for (TxnId dependency : dependencies.pending()) {
-            TxnState txn = executor.state.findTxn(dependency);
+            TxnState txn = executor.state.findTxn(dependency, decision.tokens()[tokenIndex]);
             Timestamp committed = executor.state.findTimestamp(dependency, decision.tokens()[tokenIndex]);
             boolean isIrrelevant = committed != null
                     ? label.isAfter(committed) || committed.isAfter(timestamp)

@@ -111,6 +111,11 @@ public final class Executor {
         replicator.replicate(outcome);
     }
 
+    /** See {@link OutcomeReplicator#resend}. */
+    public void resendOutcome(TxnId id) {
+        replicator.resend(id);
+    }
+
     public void onCommit(Commit commit) {
         if (commit.definition().hasAnchor()) {
             return;
@@ -141,7 +146,7 @@ public final class Executor {
     /** Like {@link #execute}, but the commands only {@linkplain Command#recordLoss record their loss}. */
     public void dropCommands(Commit commit) {
         Execution execution = executions.get(commit.id());
-        TxnState txn = state.findTxn(commit.id());
+        TxnState txn = state.findTxn(commit.id(), commit.tokens()[0]);
         if (execution != null && execution.getRole() == Role.DROPPER) {
             execution.requestMissingRows();
         } else if (txn != null && !txn.hasOutcome()) {
@@ -199,7 +204,7 @@ public final class Executor {
     }
 
     private void execute(Commit commit, Role role) {
-        TxnState txn = state.findTxn(commit.id());
+        TxnState txn = state.findTxn(commit.id(), commit.tokens()[0]);
         if (txn != null && !txn.hasOutcome() && !executions.containsKey(commit.id())) {
             Program program = Program.decode(commit.definition(), commandDecoder);
             Execution execution = new Execution(this, commit.id(), program, role);

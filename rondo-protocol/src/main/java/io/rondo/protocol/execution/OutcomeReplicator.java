@@ -3,6 +3,7 @@ package io.rondo.protocol.execution;
 import io.rondo.protocol.Settings;
 import io.rondo.protocol.host.Observer;
 import io.rondo.protocol.message.Outcome;
+import io.rondo.protocol.message.OutcomeDecided;
 import io.rondo.protocol.message.OutcomeReplicated;
 import io.rondo.protocol.message.OutcomeStored;
 import io.rondo.protocol.message.StoreOutcome;
@@ -17,9 +18,12 @@ import io.rondo.protocol.runtime.RoundTrips;
 import io.rondo.protocol.runtime.Scheduler;
 import io.rondo.protocol.runtime.TransferThrottle;
 import io.rondo.protocol.txn.TxnId;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /**
  * Stores the outcome of a transaction over several tokens at a majority of every shard, and then announces that. No
@@ -75,9 +79,21 @@ public final class OutcomeReplicator {
                 settings.getProposalLifetimeMicros() + replication.delayMicros, () -> removeReplication(outcome.id()));
     }
 
+    /** Repeats the outcome of {@code id} now, for the tokens of which no majority has stored it. */
+    public void resend(TxnId id) {
+        Replication replication = replications.get(id);
+        if (replication != null) {
+            replication.resend();
+        }
+    }
+
     /** Ends a replication that another engine has finished. */
     public void onOutcome(Outcome outcome) {
-        if (!(outcome instanceof StoreOutcome) && !replications.isEmpty()) {
+        Replication replication =
+                outcome instanceof StoreOutcome || replications.isEmpty() ? null : replications.get(outcome.id());
+        // A part of a sliced transaction proves its replication only on the anchor.
+        if (replication != null
+                && (!outcome.id().isSliced() || outcome.tokens()[0] == replication.outcome.getAnchorToken())) {
             removeReplication(outcome.id());
         }
     }
@@ -90,18 +106,22 @@ public final class OutcomeReplicator {
         for (long token : reply.tokens()) {
             replication.stored.add(token, sender.nodeId());
         }
-        if (replication.stored.hasMajorityOnEveryToken()) {
+        if (replication.isComplete()) {
             removeReplication(reply.id());
             StoreOutcome outcome = replication.outcome;
             observer.onReplicated(outcome.id());
-            OutcomeReplicated announcement = new OutcomeReplicated(outcome.id(), outcome.micros(), outcome.tokens());
+            OutcomeReplicated announcement =
+                    new OutcomeReplicated(outcome.id(), outcome.micros(), outcome.getDestinationTokens());
             outbox.deliverLocally(announcement);
             outbox.broadcast(announcement);
         }
     }
 
     public void discardReplies(int nodeId) {
-        replications.values().forEach(replication -> replication.stored.removeAnswers(nodeId));
+        for (Replication replication : replications.values()) {
+            replication.stored.removeAnswers(nodeId);
+            replication.storedPrefixLength = 0;
+        }
     }
 
     private void removeReplication(TxnId id) {
@@ -118,9 +138,16 @@ public final class OutcomeReplicator {
         final Tally stored;
         final long delayMicros;
         final Retransmitter.Retry retry = retransmitter.createRetry(() -> {});
+
+        /** A node can lack both the whole outcome of a sliced transaction and parts of it. */
+        final Retransmitter.Retry anchorRetry = retransmitter.createRetry(() -> {});
+
         Scheduler.Timer broadcastTimer = Scheduler.Timer.NONE;
         Scheduler.Timer expiry = Scheduler.Timer.NONE;
         long sentMicros;
+
+        /** So many leading tokens have a majority, which spares each reply a pass over a whole batch. */
+        int storedPrefixLength;
 
         Replication(StoreOutcome outcome, Shards[] shards) {
             this.outcome = outcome;
@@ -135,7 +162,9 @@ public final class OutcomeReplicator {
                 broadcastOutcome();
             } else {
                 // The other event loops of this node share the message, and need not execute the transaction too.
-                outbox.send(self.getNodeId(), outcome);
+                if (!outcome.id().isSliced()) {
+                    outbox.send(self.getNodeId(), outcome);
+                }
                 broadcastTimer = scheduler.schedule(delayMicros, this::broadcastOutcome);
             }
         }
@@ -143,17 +172,56 @@ public final class OutcomeReplicator {
         void resendIfDue() {
             long intervalMicros =
                     2 * retransmitter.getMaxDelayMicros(roundTrips.getTimeoutMicros(shards)) + delayMicros;
+            if (scheduler.getNowMicros() - sentMicros >= intervalMicros) {
+                resend();
+            }
+        }
+
+        void resend() {
             if (!broadcastTimer.isScheduled()
-                    && scheduler.getNowMicros() - sentMicros >= intervalMicros
-                    && retry.resend(stored.getMissingNodes(), outcome)) {
+                    && (outcome.id().isSliced() ? resendSlices() : retry.resend(stored.getMissingNodes(), outcome))) {
                 sentMicros = scheduler.getNowMicros();
             }
+        }
+
+        boolean isComplete() {
+            while (storedPrefixLength < shards.length && isStored(storedPrefixLength)) {
+                storedPrefixLength++;
+            }
+            return storedPrefixLength == shards.length;
+        }
+
+        private boolean isStored(int index) {
+            return shards[index].hasMajority(stored.getMask(index));
+        }
+
+        private boolean resendSlices() {
+            int anchorIndex = outcome.anchorIndex();
+            int[] indexes = IntStream.range(0, shards.length)
+                    .filter(index -> index != anchorIndex && !isStored(index))
+                    .toArray();
+            IntSet nodeIds = new IntOpenHashSet();
+            IntStream.of(indexes).forEach(index -> nodeIds.addAll(getMissingNodes(index)));
+            boolean isWholeResent = !isStored(anchorIndex) && anchorRetry.resend(getMissingNodes(anchorIndex), outcome);
+            return retry.resend(nodeIds, outcome.selectParts(indexes)) || isWholeResent;
+        }
+
+        private IntSet getMissingNodes(int index) {
+            return shards[index].getNodeIds(~stored.getMask(index));
         }
 
         private void broadcastOutcome() {
             sentMicros = scheduler.getNowMicros();
             retry.markSent();
-            outbox.broadcast(outcome);
+            anchorRetry.markSent();
+            if (outcome.id().isSliced()) {
+                outbox.sendToReplicas(new OutcomeDecided(outcome.id(), outcome.getAnchorToken()));
+                outbox.sendToReplicas(outcome.selectParts(IntStream.range(0, shards.length)
+                        .filter(index -> index != outcome.anchorIndex())
+                        .toArray()));
+            } else {
+                outbox.broadcast(outcome);
+            }
         }
     }
 }

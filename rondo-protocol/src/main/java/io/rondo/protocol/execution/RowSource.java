@@ -134,7 +134,9 @@ public final class RowSource {
         Program program = null;
         for (int index = 0; index < request.tokens().length; index++) {
             long token = request.tokens()[index];
-            if (rowDamage.hasLostKeys(token) && state.findTxn(request.id()) == null) {
+            if (rowDamage.hasLostKeys(token)
+                    && !request.id().isSliced()
+                    && state.findTxn(request.id(), token) == null) {
                 program = program != null ? program : Program.decode(request.definition(), commandDecoder);
                 if (rowDamage.isAnyLost(program.getSpans(index))) {
                     Refusal.Reason reason = new Refusal.LostInput(findCommandsWithLostInput(program.getCommands()));
@@ -320,7 +322,7 @@ public final class RowSource {
             long maxCommandBytes,
             Consumer<@Nullable TokenRows> consumer) {
         boolean isOneCommand = commandIndex != Program.ALL_COMMANDS;
-        long maxBytes = isOneCommand ? maxCommandBytes : getMaxBytes(request.id());
+        long maxBytes = isOneCommand ? maxCommandBytes : getMaxBytes(request.id(), request.token());
         if (maxBytes < 0) {
             consumer.accept(labelRows(range, request.token(), List.of(), true));
             return;
@@ -413,8 +415,8 @@ public final class RowSource {
         return Math.min(getMaxSmallBytes(), getMaxBytesPerToken(tokenCount));
     }
 
-    private long getMaxBytes(TxnId id) {
-        TxnState txn = state.findTxn(id);
+    private long getMaxBytes(TxnId id, long token) {
+        TxnState txn = state.findTxn(id, token);
         Definition definition = txn == null ? null : txn.getDefinition();
         return getMaxBytesPerToken(definition == null ? 1 : definition.tokens().length);
     }

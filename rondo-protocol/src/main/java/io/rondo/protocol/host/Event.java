@@ -58,6 +58,14 @@ public enum Event {
     RECOVERY_FOUND_OUTCOME,
     /** A majority of an anchor showed none, so the transaction becomes invalid. */
     RECOVERY_FOUND_NO_OUTCOME,
+    /** A token of a sliced transaction was omitted, because its anchor had finished and no majority had the part. */
+    RECOVERY_FOUND_NO_PART,
+    /** The same after the loss of the anchor, because no remaining replica had the part. */
+    RECOVERY_FOUND_LOST_PART,
+    /** A replica of an anchor told another token's replica what became of a sliced transaction. */
+    PART_QUERY_ANSWERED,
+    /** A token passed the timestamp of a sliced transaction whose part was lost with its anchor. */
+    LOST_FRONTIER_SKIPPED,
     /** A rebooted engine has heard all other replicas of a range. */
     RANGE_SURVEYED,
     /** It may have lost its replies on a transaction that they have. */

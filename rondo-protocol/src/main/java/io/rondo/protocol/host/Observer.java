@@ -3,7 +3,9 @@ package io.rondo.protocol.host;
 import io.rondo.protocol.api.Callback;
 import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.message.Commit;
+import io.rondo.protocol.message.Invalidate;
 import io.rondo.protocol.message.Outcome;
+import io.rondo.protocol.message.StoreOutcome;
 import io.rondo.protocol.txn.Bound;
 import io.rondo.protocol.txn.Dependencies;
 import io.rondo.protocol.txn.Effect;
@@ -48,8 +50,11 @@ public interface Observer {
         onCommitted(order.id(), order.getTimestamp(), order.tokens(), order.dependencies());
     }
 
-    /** This engine decided that a transaction never commits. */
-    default void onInvalidated(TxnId id) {}
+    /** This engine decided that a transaction never commits or, if it is sliced, that it never does on the tokens of {@code invalidation}. */
+    default void onInvalidated(Invalidate invalidation) {}
+
+    /** This engine proposes {@code outcome} to the anchor of a sliced transaction. No message carries its results. */
+    default void onOutcomeProposed(StoreOutcome outcome) {}
 
     /** This engine executed a transaction or, if that has an anchor, counted a majority that accepted the outcome. */
     default void onExecuted(Outcome outcome) {}
@@ -58,7 +63,7 @@ public interface Observer {
     default void onReplicated(TxnId id) {}
 
     /** This replica holds a part of an outcome, or the news of it, without the whole outcome. Not called for journal replay. */
-    default void onReplicationAssumed(TxnId id) {}
+    default void onReplicationAssumed(TxnId id, long token) {}
 
     /** This replica applied a transaction to one token. Not called for journal replay or catch-up. */
     default void onApplied(TxnId id, Timestamp timestamp, Effect effect) {}

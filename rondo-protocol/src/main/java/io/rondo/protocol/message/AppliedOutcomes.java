@@ -26,8 +26,9 @@ public record AppliedOutcomes(List<StoreOutcome> unreplicated, List<TokenOutcome
         long byteCount = 0;
         int partCount = 0;
         while (partCount < parts.size() && byteCount < byteLimit) {
-            StoreOutcome whole = unreplicatedById.get(parts.get(partCount++).id());
-            if (whole != null && wholeById.put(whole.id(), whole) == null) {
+            TokenOutcome part = parts.get(partCount++);
+            StoreOutcome whole = unreplicatedById.get(part.id());
+            if (whole != null && whole.isSentTo(part.token()) && wholeById.put(whole.id(), whole) == null) {
                 byteCount += whole.countBytes();
             }
         }
@@ -49,10 +50,13 @@ public record AppliedOutcomes(List<StoreOutcome> unreplicated, List<TokenOutcome
 
     /** For each part, the message that conveys it. */
     public List<Outcome> toMessages() {
-        Map<TxnId, Outcome> wholeById = new HashMap<>();
+        Map<TxnId, StoreOutcome> wholeById = new HashMap<>();
         unreplicated.forEach(whole -> wholeById.put(whole.id(), whole));
         return parts.stream()
-                .map(part -> wholeById.getOrDefault(part.id(), new Apply(part)))
+                .<Outcome>map(part -> {
+                    StoreOutcome whole = wholeById.get(part.id());
+                    return whole != null && whole.isSentTo(part.token()) ? whole : new Apply(part);
+                })
                 .toList();
     }
 

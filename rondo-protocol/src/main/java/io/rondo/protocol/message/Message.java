@@ -79,6 +79,7 @@ public sealed interface Message permits Message.ForTokens, Message.ForRange, Mes
     /** Goes to the event loop that asked, and shows it that the peer is alive. */
     sealed interface Reply extends Message
             permits Accepted,
+                    AnchorFinished,
                     Backoff,
                     BarrierReply,
                     CatchUpChunk,

@@ -78,7 +78,8 @@ public final class MessageCodec {
             new Type(CrashVectorAck.class, CrashVectorAck::readFrom),
             new Type(StoreParts.class, StoreParts::readFrom),
             new Type(OutcomeDecided.class, OutcomeDecided::readFrom),
-            new Type(PartQuery.class, PartQuery::readFrom));
+            new Type(PartQuery.class, PartQuery::readFrom),
+            new Type(AnchorFinished.class, AnchorFinished::readFrom));
 
     private static final ClassValue<Integer> TYPE_INDEXES = new ClassValue<>() {
         @Override

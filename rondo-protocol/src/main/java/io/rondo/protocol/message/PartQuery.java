@@ -7,7 +7,7 @@ import io.rondo.protocol.txn.TxnId;
 
 /**
  * Asks a replica of the anchor what became of a sliced transaction on {@code token}. The response is {@link StoreParts}, {@link Invalidate}
- * or {@link Refusal.NoRecord}, once the anchor has decided.
+ * or {@link AnchorFinished}, once the anchor has decided.
  */
 public record PartQuery(TxnId id, long anchorToken, long token) implements Message.ForTransaction {
     @Override

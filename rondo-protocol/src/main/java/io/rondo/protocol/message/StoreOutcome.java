@@ -8,7 +8,6 @@ import io.rondo.protocol.txn.TokenOutcome;
 import io.rondo.protocol.txn.TxnId;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,12 +39,14 @@ public record StoreOutcome(
         return id.isSliced() ? new long[] {getAnchorToken()} : tokens;
     }
 
-    /** The parts of a sliced transaction on all tokens but its anchor. */
-    public StoreParts getOtherParts() {
-        return new StoreParts(id, micros, getAnchorToken(), tokens, effects)
-                .select(IntStream.range(0, tokens.length)
-                        .filter(index -> index != anchorIndex)
-                        .toArray());
+    /** Whether this message conveys the part of {@code token}, which is one of {@link #tokens}, to its replicas. */
+    boolean isSentTo(long token) {
+        return !id.isSliced() || token == getAnchorToken();
+    }
+
+    /** The parts of a sliced transaction at the ascending {@code indexes}, which exclude the anchor's. */
+    public StoreParts selectParts(int[] indexes) {
+        return new StoreParts(id, micros, getAnchorToken(), tokens, effects).select(indexes);
     }
 
     @Override

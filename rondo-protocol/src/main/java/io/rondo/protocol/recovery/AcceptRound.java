@@ -50,6 +50,14 @@ public final class AcceptRound {
         outbox.sendToEach(accepted.getMissingNodes(), request);
     }
 
+    /** Sends the outcome of a sliced transaction only to the voters that match {@code lacksOutcome}, and a reference to the others. */
+    void sendByReference(IntPredicate lacksOutcome) {
+        Accept reference =
+                new Accept(request.id(), request.tokens(), request.value().toReference(), null);
+        accepted.getMissingNodes()
+                .forEach(nodeId -> outbox.send(nodeId, lacksOutcome.test(nodeId) ? request : reference));
+    }
+
     public void resend(Retransmitter.Retry retry) {
         retry.resend(accepted.getMissingNodes(), request);
     }

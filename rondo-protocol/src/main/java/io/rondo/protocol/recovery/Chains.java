@@ -15,8 +15,8 @@ final class Chains {
     private Chains() {}
 
     /** What this replica must apply or see decided before it can apply {@code id}, if that is committed. */
-    static List<TxnRef> findBlockers(ReplicaState state, TxnId id) {
-        TxnState txn = state.findTxn(id);
+    static List<TxnRef> findBlockers(ReplicaState state, TxnId id, long awaitedToken) {
+        TxnState txn = state.findTxn(id, awaitedToken);
         if (txn == null || !txn.isCommitted() || txn.getUnreplicatedOutcome() != null) {
             return List.of();
         }

@@ -24,6 +24,12 @@ import java.util.Map;
 
 /** Obtains the outcomes of a token up to a frontier. A frontier names only a timestamp, not the transactions below it. */
 public final class FrontierFetcher implements DependencyWaits.Unblocker {
+    /** Is told of each frontier that a token has failed to reach for a timeout. */
+    @FunctionalInterface
+    public interface FrontierListener {
+        void onOverdue(RangeState range, long token, Timestamp frontier);
+    }
+
     private final Ring ring;
     private final Scheduler scheduler;
     private final RoundTrips roundTrips;
@@ -31,6 +37,7 @@ public final class FrontierFetcher implements DependencyWaits.Unblocker {
     private final DecisionSource decisions;
     private final Watermarks watermarks;
     private final Resolver resolver;
+    private final FrontierListener listener;
     private final Long2ObjectMap<Timestamp> recentlyFetchedFrontiers = new Long2ObjectOpenHashMap<>();
 
     public FrontierFetcher(
@@ -40,7 +47,9 @@ public final class FrontierFetcher implements DependencyWaits.Unblocker {
             ReplicaState state,
             DecisionSource decisions,
             Watermarks watermarks,
-            Resolver resolver) {
+            Resolver resolver,
+            FrontierListener listener) {
+        this.listener = listener;
         this.ring = ring;
         this.scheduler = scheduler;
         this.roundTrips = roundTrips;
@@ -67,6 +76,7 @@ public final class FrontierFetcher implements DependencyWaits.Unblocker {
             return;
         }
         recentlyFetchedFrontiers.put(token, frontier);
+        scheduler.defer(() -> listener.onOverdue(range, token, frontier));
         Shards shards = ring.getBarrierShards(range.getIndex());
         scheduler.schedule(
                 roundTrips.getTimeoutMicros(shards) / 2, () -> recentlyFetchedFrontiers.remove(token, frontier));

@@ -66,7 +66,7 @@ public final class OutcomeSearch {
 
     public void onQuery(Address sender, OutcomeQuery query) {
         TxnId id = query.id();
-        TxnState txn = state.findTxn(id);
+        TxnState txn = state.findTxn(id, query.tokens()[0]);
         if ((txn != null && txn.hasOutcome())
                 || Arrays.stream(query.tokens()).anyMatch(token -> state.hasApplied(id, token))) {
             decisions.sendDecision(sender, id, query.tokens());

@@ -1,12 +1,14 @@
 package io.rondo.protocol.recovery;
 
 import io.rondo.protocol.Settings;
+import io.rondo.protocol.execution.OutcomeReplicator;
 import io.rondo.protocol.host.Observer;
 import io.rondo.protocol.message.Accepted;
 import io.rondo.protocol.message.Message;
 import io.rondo.protocol.message.Promise;
 import io.rondo.protocol.message.Recover;
 import io.rondo.protocol.message.Refusal;
+import io.rondo.protocol.message.StoreOutcome;
 import io.rondo.protocol.ring.Ring;
 import io.rondo.protocol.runtime.FlowControl;
 import io.rondo.protocol.runtime.Identity;
@@ -35,6 +37,7 @@ public final class Recoverer {
     private final Outbox outbox;
     private final Observer observer;
     private final RandomGenerator random;
+    private final OutcomeReplicator replicator;
 
     public Recoverer(
             Identity self,
@@ -46,7 +49,9 @@ public final class Recoverer {
             FlowControl flowControl,
             Outbox outbox,
             Observer observer,
-            RandomGenerator random) {
+            RandomGenerator random,
+            OutcomeReplicator replicator) {
+        this.replicator = replicator;
         this.self = self;
         this.settings = settings;
         this.ring = ring;
@@ -59,23 +64,30 @@ public final class Recoverer {
         this.random = random;
     }
 
-    Ballots createBallots(TxnId id) {
-        return new Ballots(id);
+    Ballots createBallots(TxnId id, long token) {
+        return new Ballots(id, token);
     }
 
     /** This engine's recoveries of one transaction. */
     final class Ballots {
         private final TxnId id;
+
+        /** The only token that these ballots decide, if the transaction is sliced. */
+        private final long firstToken;
+
+        private byte @Nullable [] outcome;
         private @Nullable Definition definition;
         private @Nullable Recovery recovery;
         private long nextRecoveryMicros;
         private long highestRound;
         private int recoveryCount;
         private boolean hasSeenNoRecord;
+        private boolean isAnchorFinished;
         private boolean isAbandoned;
 
-        private Ballots(TxnId id) {
+        private Ballots(TxnId id, long firstToken) {
             this.id = id;
+            this.firstToken = firstToken;
         }
 
         boolean isBackoffOver() {
@@ -106,7 +118,7 @@ public final class Recoverer {
             if (promise.definition() != null) {
                 // Votes on the other tokens matter, and only replies to a request with the definition may be counted.
                 definition = promise.definition();
-                startRecovery(promise.definition().tokens());
+                startRecovery(getTokens(promise.definition()));
             } else {
                 announceDecision(recovery.countPromise(nodeId, promise));
             }
@@ -132,12 +144,38 @@ public final class Recoverer {
             }
         }
 
+        /** Starts the ballot that omits the token, unless a replica answers it with the part. */
+        void onAnchorFinished(@Nullable TxnState txn) {
+            if (!isAnchorFinished) {
+                isAnchorFinished = true;
+                recovery = null;
+                startBallot(firstToken, txn);
+            }
+        }
+
+        /** The definition of a sliced transaction, if only its anchor can tell the fate of the token. */
+        @Nullable
+        Definition findAwaitedAnchor(@Nullable TxnState txn) {
+            Definition known = definition != null || txn == null ? definition : txn.getDefinition();
+            return id.isSliced()
+                            && known != null
+                            && known.getAnchorToken() != firstToken
+                            && !isAnchorFinished
+                            && !hasSeenNoRecord
+                            && !ring.predatesLoss(id, known.getAnchorToken())
+                    ? known
+                    : null;
+        }
+
         /** Starts a new ballot, unless the responses to the last one may still arrive. {@code token} is one of the transaction's. */
         void startBallot(long token, @Nullable TxnState txn) {
 
             if (id.getEpoch() > ring.getEpoch()) {
                 ring.getShards(ring.getRange(token)).voters().stream()
                         .forEach(nodeId -> outbox.requestEpoch(nodeId, id.getEpoch()));
+                return;
+            }
+            if (txn != null && txn.getDefinition() != null && findAwaitedAnchor(txn) != null) {
                 return;
             }
             if (recovery != null && recovery.isAwaitingAnswers(hasSeenNoRecord)) {
@@ -147,8 +185,20 @@ public final class Recoverer {
             if (txn != null) {
                 highestRound = Math.max(highestRound, txn.getPromised().round());
                 definition = definition != null ? definition : txn.getDefinition();
+                outcome = outcome != null || !id.isSliced() ? outcome : txn.findAcceptedOutcome();
             }
-            startRecovery(definition != null ? definition.tokens() : new long[] {token});
+            startRecovery(definition != null ? getTokens(definition) : new long[] {token});
+        }
+
+        private long[] getTokens(Definition known) {
+            return id.isSliced() ? new long[] {firstToken} : known.tokens();
+        }
+
+        /** The epoch of the loss of a sliced transaction's anchor, or 0. */
+        private int getAnchorLossEpoch() {
+            return id.isSliced() && definition != null && ring.predatesLoss(id, definition.getAnchorToken())
+                    ? ring.getLossEpoch(ring.getRange(definition.getAnchorToken()))
+                    : 0;
         }
 
         private void startRecovery(long[] knownTokens) {
@@ -162,6 +212,7 @@ public final class Recoverer {
             nextRecoveryMicros = scheduler.getNowMicros() + backoffMicros + random.nextLong(backoffMicros);
             long origin = TxnId.createOrigin(self.getNodeId(), self.getIncarnation(), 0);
             Ballot ballot = new Ballot(++highestRound, origin, self.createSequence());
+            outcome = outcome != null || recovery == null ? outcome : recovery.findOutcome();
             recovery = new Recovery(
                     settings,
                     ring,
@@ -169,17 +220,23 @@ public final class Recoverer {
                     flowControl,
                     outbox,
                     observer,
-                    new Recover(id, tokens, ballot, definition),
-                    hasSeenNoRecord,
-                    isAbandoned);
+                    new Recover(id, tokens, ballot, definition, outcome != null, getAnchorLossEpoch()),
+                    hasSeenNoRecord || isAnchorFinished,
+                    isAbandoned,
+                    outcome);
             recovery.start();
         }
 
         private void announceDecision(Message.@Nullable ForTransaction decision) {
             if (decision != null) {
                 recovery = null;
-                outbox.broadcast(decision);
-                outbox.deliverDecision(decision);
+                if (decision instanceof StoreOutcome whole && id.isSliced()) {
+                    outbox.deliverDecision(whole);
+                    replicator.replicate(whole);
+                } else {
+                    outbox.broadcast(decision);
+                    outbox.deliverDecision(decision);
+                }
             }
         }
     }

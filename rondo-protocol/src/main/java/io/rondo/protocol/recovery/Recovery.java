@@ -21,6 +21,8 @@ import io.rondo.protocol.runtime.Scheduler;
 import io.rondo.protocol.txn.Acceptance;
 import io.rondo.protocol.txn.Ballot;
 import io.rondo.protocol.txn.Definition;
+import it.unimi.dsi.fastutil.ints.IntArraySet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -50,10 +52,16 @@ final class Recovery {
     private final Tally disowned;
     private @Nullable Acceptance highestAccepted;
     private @Nullable AcceptRound acceptRound;
+
+    /** The encoded outcome of a sliced transaction, if this engine has it or a promise has shown it. */
+    private byte @Nullable [] outcome;
+
+    private final IntSet nodeIdsWithoutOutcome = new IntArraySet(0);
+
     private long sentMicros;
 
     /**
-     * @param followsNoRecord whether a replica answered "no record" before {@code request} was made
+     * @param followsNoRecord whether a replica answered "no record", or the anchor {@link AnchorFinished}, before {@code request} was made
      * @param isAbandoned whether this engine is the coordinator, and will never commit on a fast path or in ballot zero
      */
     Recovery(
@@ -65,7 +73,9 @@ final class Recovery {
             Observer observer,
             Recover request,
             boolean followsNoRecord,
-            boolean isAbandoned) {
+            boolean isAbandoned,
+            byte @Nullable [] outcome) {
+        this.outcome = outcome;
         this.isAbandoned = isAbandoned;
         this.settings = settings;
         this.ring = ring;
@@ -136,6 +146,14 @@ final class Recovery {
         if (accepted != null && (highestAccepted == null || accepted.ballot().isAfter(highestAccepted.ballot()))) {
             highestAccepted = accepted;
         }
+        if (request.id().isSliced()) {
+            if (accepted == null || accepted.outcome() == null) {
+                nodeIdsWithoutOutcome.add(nodeId);
+            } else if (!accepted.isReference()) {
+                outcome = accepted.outcome();
+            }
+            return decideSlicedToken();
+        }
         // Had the transaction been applied and evicted on one token, a majority of every shard would know its outcome.
         if (followsNoRecord && shards.length > 1 && countQuorums() > 0) {
             observer.countEvent(Event.RECOVERY_FOUND_NO_RECORD);
@@ -153,6 +171,40 @@ final class Recovery {
             sendAccept(chooseValue());
         }
         return null;
+    }
+
+    /** A token other than the anchor can only be omitted here. A replica that has its part answers with that instead of a promise. */
+    private @Nullable Invalidate decideSlicedToken() {
+        if (request.minEpoch() > 0) {
+            return promised.getMissingNodes().intStream().allMatch(ring::isLost)
+                    ? omitToken(Event.RECOVERY_FOUND_LOST_PART)
+                    : null;
+        } else if (!hasQuorum(0)) {
+            return null;
+        } else if (highestAccepted != null && highestAccepted.outcome() != null) {
+            observer.countEvent(Event.RECOVERY_FOUND_OUTCOME);
+            Acceptance value = new Acceptance(request.ballot(), highestAccepted.micros(), requireNonNull(outcome));
+            acceptRound = new AcceptRound(outbox, new Accept(request.id(), request.tokens(), value, null), shards);
+            sentMicros = scheduler.getNowMicros();
+            acceptRound.sendByReference(nodeIdsWithoutOutcome::contains);
+        } else if (anchorIndex >= 0 || request.definition() == null) {
+            observer.countEvent(
+                    anchorIndex >= 0 ? Event.RECOVERY_FOUND_NO_OUTCOME : Event.RECOVERY_FOUND_NO_DEFINITION);
+            Acceptance value = new Acceptance(request.ballot(), Acceptance.INVALID);
+            startRound(new AcceptRound(outbox, new Accept(request.id(), request.tokens(), value, null), shards));
+        } else if (followsNoRecord) {
+            return omitToken(Event.RECOVERY_FOUND_NO_PART);
+        }
+        return null;
+    }
+
+    private Invalidate omitToken(Event event) {
+        observer.countEvent(event);
+        return new Invalidate(request.id(), request.tokens());
+    }
+
+    byte @Nullable [] findOutcome() {
+        return outcome;
     }
 
     Message.@Nullable ForTransaction countAcceptance(int nodeId, Accepted accepted) {

@@ -5,12 +5,14 @@ import io.rondo.protocol.execution.OutcomeReplicator;
 import io.rondo.protocol.host.Event;
 import io.rondo.protocol.host.Observer;
 import io.rondo.protocol.message.Accepted;
+import io.rondo.protocol.message.AnchorFinished;
 import io.rondo.protocol.message.Commit;
 import io.rondo.protocol.message.Fetch;
 import io.rondo.protocol.message.Invalidate;
 import io.rondo.protocol.message.Message;
 import io.rondo.protocol.message.Outcome;
 import io.rondo.protocol.message.OutcomeReplicated;
+import io.rondo.protocol.message.PartQuery;
 import io.rondo.protocol.message.Promise;
 import io.rondo.protocol.message.Refusal;
 import io.rondo.protocol.message.StoreOutcome;
@@ -39,6 +41,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Unblocks waiters. It first asks the replicas for a decision, which disturbs nobody. It recovers or executes the transaction
@@ -77,7 +80,7 @@ public final class Resolver {
         Resolution(TxnId id, long token) {
             this.id = id;
             this.token = token;
-            this.ballots = recoverer.createBallots(id);
+            this.ballots = recoverer.createBallots(id, token);
             // Each replica starts a backlog with other tokens, or all would compete for the same transactions.
             NodeSet voters = getShards().voters();
             int rank = Math.floorMod(token + voters.indexOf(self.getNodeId()), voters.size());
@@ -107,7 +110,9 @@ public final class Resolver {
     private final OutcomeReplicator replicator;
     private final Consumer<Commit> executor;
     private final AttemptWindow window;
-    private final Map<TxnId, Resolution> resolutions = new HashMap<>();
+
+    /** By {@link TxnRef#createStateKey}. */
+    private final Map<Object, Resolution> resolutions = new HashMap<>();
 
     public Resolver(
             Identity self,
@@ -146,7 +151,7 @@ public final class Resolver {
     }
 
     public void resolveTransaction(TxnId id, long token) {
-        TxnState txn = state.findTxn(id);
+        TxnState txn = state.findTxn(id, token);
         TokenEntry entry = txn == null ? null : txn.findEntry(token);
         if (entry == null && state.hasApplied(id, token)) {
             return;
@@ -168,8 +173,10 @@ public final class Resolver {
 
     /** Helps the coordinator of {@code definition}, whose own ballot can no longer succeed or whose outcome is overdue. */
     public void resolveOwn(Definition definition, boolean isCommitted) {
-        Resolution resolution = trackTransaction(definition.id(), definition.tokens()[0]);
-        resolution.ballots.setDefinition(definition);
+        boolean isSliced = definition.id().isSliced();
+        long token = isSliced ? definition.getAnchorToken() : definition.tokens()[0];
+        Resolution resolution = trackTransaction(definition.id(), token);
+        resolution.ballots.setDefinition(isSliced ? definition.selectToken(token) : definition);
         resolution.isCoordinatorWaiting = true;
         resolution.isCommitted |= isCommitted;
         requestIfDue(resolution);
@@ -182,14 +189,16 @@ public final class Resolver {
     }
 
     public void onPromise(Address sender, Promise promise) {
-        Resolution resolution = resolutions.get(promise.id());
+        Resolution resolution =
+                findResolution(promise.id(), promise.tokens().getFirst().token());
         if (resolution != null) {
             resolution.ballots.onPromise(sender.nodeId(), promise);
         }
     }
 
     public void onAccepted(Address sender, Accepted accepted) {
-        Resolution resolution = resolutions.get(accepted.id());
+        Resolution resolution =
+                findResolution(accepted.id(), accepted.dependencies().getFirst().token());
         if (resolution != null) {
             resolution.ballots.onAccepted(sender.nodeId(), accepted);
         }
@@ -200,15 +209,38 @@ public final class Resolver {
     }
 
     public void onRefusal(Refusal refusal) {
-        Resolution resolution = resolutions.get(refusal.id());
+        Resolution resolution = findResolution(refusal.id(), refusal.token());
         if (resolution != null) {
             resolution.ballots.onRefusal(refusal);
         }
     }
 
+    public void onAnchorFinished(AnchorFinished reply) {
+        Resolution resolution = findResolution(reply.id(), reply.token());
+        if (resolution != null) {
+            resolution.ballots.onAnchorFinished(state.findTxn(reply.id(), reply.token()));
+        }
+    }
+
     /** Handles a {@link Commit}, {@link Invalidate} or {@link Outcome}, whoever made it. */
     public void onDecision(Message.ForTransaction decision) {
-        Resolution resolution = resolutions.isEmpty() ? null : resolutions.get(decision.id());
+        if (resolutions.isEmpty()) {
+            return;
+        }
+        if (decision.id().isSliced()) {
+            for (long token : decision.getDestinationTokens()) {
+                onDecision(findResolution(decision.id(), token), decision, new long[] {token});
+            }
+        } else {
+            onDecision(findResolution(decision.id(), decision.tokens()[0]), decision, decision.tokens());
+        }
+    }
+
+    private @Nullable Resolution findResolution(TxnId id, long token) {
+        return resolutions.get(TxnRef.createStateKey(id, token));
+    }
+
+    private void onDecision(@Nullable Resolution resolution, Message.ForTransaction decision, long[] tokens) {
         if (resolution == null) {
             return;
         }
@@ -226,7 +258,7 @@ public final class Resolver {
         } else {
             removeResolution(resolution);
         }
-        scheduler.defer(() -> advanceTokens(decision.tokens()));
+        scheduler.defer(() -> advanceTokens(tokens));
     }
 
     /** Continues at once with the lowest committed transaction of each token on which any transaction is awaited. */
@@ -238,7 +270,8 @@ public final class Resolver {
                     && lowest.getOutcome() == null
                     && !takeover.isCoordinatorExecuting(lowest.getTxn().getId(), token)
                     && isAwaited(lowest.getTokenState())
-                    && Chains.findBlockers(state, lowest.getTxn().getId()).isEmpty()) {
+                    && Chains.findBlockers(state, lowest.getTxn().getId(), token)
+                            .isEmpty()) {
                 Resolution resolution = trackTransaction(lowest.getTxn().getId(), token);
                 resolution.isCommitted = true;
                 if (resolution.advancedTokens.add(token)) {
@@ -253,7 +286,7 @@ public final class Resolver {
 
     private boolean isAwaited(TokenState token) {
         for (TokenEntry entry = token.getFirstPending(); entry != null; entry = entry.getNextPending()) {
-            if (resolutions.containsKey(entry.getTxn().getId())) {
+            if (findResolution(entry.getTxn().getId(), token.getToken()) != null) {
                 return true;
             }
         }
@@ -261,10 +294,10 @@ public final class Resolver {
     }
 
     private Resolution trackTransaction(TxnId id, long token) {
-        Resolution resolution = resolutions.get(id);
+        Resolution resolution = findResolution(id, token);
         if (resolution == null) {
             resolution = new Resolution(id, token);
-            resolutions.put(id, resolution);
+            resolutions.put(TxnRef.createStateKey(id, token), resolution);
             scheduleExpiry(resolution);
             failureDetector.probeNode(id.getNodeId());
         }
@@ -276,14 +309,14 @@ public final class Resolver {
     private void removeResolution(Resolution resolution) {
         resolution.expiry.cancel();
         resolution.task.reset();
-        resolutions.remove(resolution.id);
+        resolutions.remove(TxnRef.createStateKey(resolution.id, resolution.token));
     }
 
     private void requestIfDue(Resolution resolution) {
         if (!isDue(resolution)) {
             return;
         }
-        List<TxnRef> blockers = Chains.findBlockers(state, resolution.id);
+        List<TxnRef> blockers = Chains.findBlockers(state, resolution.id, resolution.token);
         if (blockers.isEmpty()) {
             resolution.task.request();
             return;
@@ -304,8 +337,10 @@ public final class Resolver {
                 && (resolution.isCoordinatorWaiting
                         || (nowMicros - resolution.startMicros
                                         >= takeover.getRecoveryDelayMicros(
-                                                resolution.id, state.findTxn(resolution.id), resolution.getShards())
-                                && nowMicros - resolution.lastBallotMicros >= getBallotDelayMicros(resolution.id)
+                                                resolution.id,
+                                                state.findTxn(resolution.id, resolution.token),
+                                                resolution.getShards())
+                                && nowMicros - resolution.lastBallotMicros >= getBallotDelayMicros(resolution)
                                 && !isExecutingAtCoordinator(resolution)));
     }
 
@@ -314,7 +349,7 @@ public final class Resolver {
      * transaction's timestamp may be far ahead of this clock, so the duration of the wait also shows that its coordinator has stopped.
      */
     private boolean isExecutingAtCoordinator(Resolution resolution) {
-        TxnState txn = state.findTxn(resolution.id);
+        TxnState txn = state.findTxn(resolution.id, resolution.token);
         return txn != null
                 && txn.getOrder() != null
                 && txn.getPromised().isZero()
@@ -322,8 +357,8 @@ public final class Resolver {
                 && takeover.isCoordinatorExecuting(resolution.id, resolution.token);
     }
 
-    private long getBallotDelayMicros(TxnId id) {
-        TxnState txn = state.findTxn(id);
+    private long getBallotDelayMicros(Resolution resolution) {
+        TxnState txn = state.findTxn(resolution.id, resolution.token);
         Definition definition = txn == null ? null : txn.getDefinition();
         return definition == null ? 0 : throttle.getBallotDelayMicros(definition);
     }
@@ -331,13 +366,14 @@ public final class Resolver {
     /** Returns the time in which the answers should arrive. */
     private long makeAttempt(Resolution resolution) {
         Shards shards = resolution.getShards();
-        TxnState txn = state.findTxn(resolution.id);
+        TxnState txn = state.findTxn(resolution.id, resolution.token);
         if (txn != null && txn.getUnreplicatedOutcome() != null) {
             postponeFetch(resolution);
             replicator.replicate(txn.getUnreplicatedOutcome());
         } else if (scheduler.getNowMicros() >= resolution.nextFetchMicros) {
             postponeFetch(resolution);
             sendFetch(shards, new Fetch(resolution.token, List.of(resolution.id), Timestamp.ZERO, Timestamp.ZERO));
+            queryAnchor(resolution, txn);
         }
         if (txn != null && txn.getCommit() != null) {
             boolean isOverdue = ++resolution.executableCount > ATTEMPTS_BEFORE_SUBSTITUTING
@@ -356,6 +392,21 @@ public final class Resolver {
         long timeoutMicros = roundTrips.getTimeoutMicros(resolution.getShards());
         resolution.nextFetchMicros =
                 scheduler.getNowMicros() + retransmitter.getDelayMicros(timeoutMicros, resolution.fetchCount++);
+    }
+
+    /** Asks one replica of the anchor, and another each time, so that the part travels once. */
+    private void queryAnchor(Resolution resolution, @Nullable TxnState txn) {
+        Definition definition = resolution.ballots.findAwaitedAnchor(txn);
+        if (definition != null) {
+            Shards shards = ring.getShards(ring.getRange(definition.getAnchorToken()));
+            int[] nodeIds =
+                    shards.getNodeIds(failureDetector.getLiveMask(shards)).toIntArray();
+            if (nodeIds.length > 0) {
+                outbox.send(
+                        nodeIds[(resolution.fetchCount - 1) % nodeIds.length],
+                        new PartQuery(resolution.id, definition.getAnchorToken(), resolution.token));
+            }
+        }
     }
 
     void sendFetch(Shards shards, Fetch fetch) {

@@ -85,20 +85,20 @@ public final class Acceptor {
         Definition definition = request.definition();
         TxnId id = definition.id();
         reportPassedFences(sender, definition);
+        if (id.isSliced()) {
+            voteOnSlice(sender, request);
+            return;
+        }
         if (respondIfDecided(sender, request, () -> onPreAccept(sender, request))) {
             return;
         }
         List<Vote.TokenVote> votes = new ArrayList<>(1);
         TxnState txn = null;
         for (int index = 0; index < definition.tokens().length; index++) {
-            long token = definition.tokens()[index];
-            boolean hasVotedAsMember = definition.isMember()[index] && id.getNodeId() == self.getNodeId();
-            RangeState range = hasVotedAsMember ? null : admitToken(sender, id, Ballot.ZERO, token);
-            TokenEntry entry = range == null ? null : findOrCastVote(sender, range, request, token);
+            TokenEntry entry = tryVote(sender, request, index);
             if (entry != null) {
                 txn = entry.getTxn();
-                votes.add(new Vote.TokenVote(
-                        token, entry.getVoteMicros(), entry.getTokenState().getDependencies(id, id.micros())));
+                votes.add(createVote(entry));
             }
         }
         if (txn != null) {
@@ -107,11 +107,55 @@ public final class Acceptor {
         }
     }
 
+    /** Each token has its own state and its own record. */
+    private void voteOnSlice(Address sender, PreAccept request) {
+        List<Vote.TokenVote> votes = new ArrayList<>(1);
+        for (int index = 0; index < request.tokens().length; index++) {
+            long token = request.tokens()[index];
+            if (self.ownsRange(ring.getRange(token))
+                    && !decisions.sendDecision(sender, request.id(), new long[] {token})) {
+                TokenEntry entry = tryVote(sender, request, index);
+                if (entry != null) {
+                    votes.add(createVote(entry));
+                    state.saveVotes(entry.getTxn(), request.definition());
+                }
+            }
+        }
+        if (!votes.isEmpty()) {
+            outbox.send(sender, new Vote(request.id(), votes));
+        }
+    }
+
+    private @Nullable TokenEntry tryVote(Address sender, PreAccept request, int index) {
+        long token = request.tokens()[index];
+        boolean hasVotedAsMember =
+                request.definition().isMember()[index] && request.id().getNodeId() == self.getNodeId();
+        RangeState range = hasVotedAsMember ? null : admitToken(sender, request.id(), Ballot.ZERO, token);
+        return range == null ? null : findOrCastVote(sender, range, request, token);
+    }
+
+    private static Vote.TokenVote createVote(TokenEntry entry) {
+        TxnId id = entry.getTxn().getId();
+        TokenState token = entry.getTokenState();
+        return new Vote.TokenVote(token.getToken(), entry.getVoteMicros(), token.getDependencies(id, id.micros()));
+    }
+
     public void onAccept(Address sender, Accept request) {
+        if (request.id().isSliced() && request.tokens().length > 1) {
+            for (int index = 0; index < request.tokens().length; index++) {
+                if (self.ownsRange(ring.getRange(request.tokens()[index]))) {
+                    onAccept(sender, request.select(new int[] {index}));
+                }
+            }
+            return;
+        }
         if (respondIfDecided(sender, request, () -> onAccept(sender, request))) {
             return;
         }
-        Acceptance value = request.value();
+        Acceptance value = request.value().isReference() ? resolveReference(request) : request.value();
+        if (value == null) {
+            return;
+        }
         if (value.isInvalidation() && value.ballot().isZero()) {
             acceptBelowWatermark(sender, request);
         }
@@ -137,7 +181,7 @@ public final class Acceptor {
             return;
         }
         TxnId id = request.id();
-        TxnState knownTxn = request.definition() == null ? state.findTxn(id) : null;
+        TxnState knownTxn = request.definition() == null ? state.findTxn(id, request.tokens()[0]) : null;
         if (knownTxn != null
                 && knownTxn.getDefinition() != null
                 && !throttle.tryStartReply(sender, knownTxn.getDefinition())) {
@@ -160,7 +204,20 @@ public final class Acceptor {
                     survey.isDoubtful(id, token.getToken())));
         }
         Definition definition = request.definition() == null ? txn.getDefinition() : null;
-        outbox.send(sender, new Promise(id, request.ballot(), txn.getAccepted(), definition, tokens));
+        Acceptance accepted = txn.getAccepted();
+        if (accepted != null && accepted.outcome() != null && request.hasOutcome()) {
+            accepted = accepted.toReference();
+        }
+        outbox.send(sender, new Promise(id, request.ballot(), accepted, definition, tokens));
+    }
+
+    /** The value of {@code request} with the outcome that this replica has accepted earlier, or null if it has none. */
+    private @Nullable Acceptance resolveReference(Accept request) {
+        TxnState txn = state.findTxn(request.id(), request.tokens()[0]);
+        byte[] outcome = txn == null ? null : txn.findAcceptedOutcome();
+        return outcome == null
+                ? null
+                : new Acceptance(request.value().ballot(), request.value().micros(), outcome);
     }
 
     /** Tells the coordinator of an anchored transaction if it waits for one that may be stuck, so that it releases its anchor. */
@@ -182,6 +239,7 @@ public final class Acceptor {
     private boolean mayAcceptAfterLoss(Address sender, Accept request, List<TokenEntry> entries) {
         Definition definition = request.definition();
         if (definition == null
+                || request.id().isSliced()
                 || definition.tokens().length == request.tokens().length
                 || request.value().isInvalidation()) {
             return true;
@@ -207,7 +265,7 @@ public final class Acceptor {
 
     /** A replica that holds a decision answers with it. While its own commit record is unsynced, the request waits. */
     private boolean respondIfDecided(Address sender, Message.ForTransaction request, Runnable retry) {
-        TxnState txn = state.findTxn(request.id());
+        TxnState txn = state.findTxn(request.id(), request.tokens()[0]);
         if (txn != null && txn.hasUnsyncedCommit()) {
             outbox.runAfterSync(retry);
             return true;
@@ -328,7 +386,7 @@ public final class Acceptor {
         }
         RangeState range = state.findRange(rangeIndex);
         Shards shards = ring.getShards(rangeIndex, id.getEpoch());
-        TxnState txn = state.findTxn(id);
+        TxnState txn = state.findTxn(id, token);
         if (range == null || !shards.voters().contains(self.getNodeId()) || ring.predatesLoss(id, token)) {
             int placementEpoch = ring.getPlacement(rangeIndex).epoch();
             if (placementEpoch > id.getEpoch()) {

@@ -35,12 +35,12 @@ public final class DecisionRelay {
         if (sender.nodeId() != decision.id().getNodeId() || sender.nodeId() == self.getNodeId()) {
             return;
         }
-        for (long token : decision.tokens()) {
+        for (long token : decision.getDestinationTokens()) {
             int range = ring.getRange(token);
             NodeSet voters = self.ownsRange(range) ? ring.getShards(range).voters() : NodeSet.EMPTY;
             for (int index = 0; index < voters.size(); index++) {
                 if (isUnreachable(voters.get(index), sender)
-                        && isFirstCommonToken(token, decision.tokens(), voters.get(index))) {
+                        && isFirstCommonToken(token, decision.getDestinationTokens(), voters.get(index))) {
                     observer.countEvent(Event.DECISION_RELAYED);
                     outbox.send(voters.get(index), decision);
                 }

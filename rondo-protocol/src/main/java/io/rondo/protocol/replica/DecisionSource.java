@@ -29,9 +29,13 @@ public final class DecisionSource {
         this.state = state;
     }
 
-    /** Sends all that this engine knows of the decision on {@code id}, and returns whether it knows one. */
+    /**
+     * Sends all that this engine knows of the decision on {@code id}, and returns whether it knows one.
+     *
+     * @param tokens exactly one if {@code id} is sliced
+     */
     public boolean sendDecision(Address receiver, TxnId id, long[] tokens) {
-        TxnState txn = state.findTxn(id);
+        TxnState txn = state.findTxn(id, tokens[0]);
         Message.ForTransaction whole =
                 txn == null ? null : txn.hasOutcome() ? txn.getUnreplicatedOutcome() : txn.getCommit();
         if (whole != null) {
@@ -42,7 +46,7 @@ public final class DecisionSource {
     }
 
     private boolean sendInvalidation(Address receiver, TxnId id, long[] tokens) {
-        TxnState txn = state.findTxn(id);
+        TxnState txn = state.findTxn(id, tokens[0]);
         boolean isInvalid = txn != null && txn.isInvalid();
         for (long token : tokens) {
             RangeState range = state.findRangeOfToken(token);
@@ -61,7 +65,7 @@ public final class DecisionSource {
 
     public void onFetch(Address sender, RangeState range, Fetch fetch) {
         for (TxnId id : fetch.ids()) {
-            TxnState txn = state.findTxn(id);
+            TxnState txn = state.findTxn(id, fetch.token());
             if (txn != null && txn.getOrder() != null) {
                 sendThrottled(sender, txn.getOrder());
             }
@@ -90,12 +94,18 @@ public final class DecisionSource {
                 hasApplied = true;
             }
         }
-        TxnState txn = state.findTxn(id);
+        TxnState txn = state.findTxn(id, tokens[0]);
         if (txn == null || !txn.hasOutcome()) {
             return hasApplied;
         }
         List<Outcome> unapplied = txn.getStoredOutcomes();
-        unapplied.forEach(part -> sendThrottled(receiver, part));
+        if (id.isSliced()) {
+            // After the loss of the anchor, a replica that a crash has left without the part would promise that nobody
+            // has it.
+            outbox.runAfterSync(() -> unapplied.forEach(part -> sendThrottled(receiver, part)));
+        } else {
+            unapplied.forEach(part -> sendThrottled(receiver, part));
+        }
         if (!hasApplied && unapplied.isEmpty()) {
             outbox.send(receiver, txn.createAnnouncement(tokens));
         }

@@ -208,7 +208,7 @@ public final class DependencyWaits {
 
         void resolveBlockers(boolean isAdvancing) {
             for (TxnId id : dependencies.pending()) {
-                TxnState txn = state.findTxn(id);
+                TxnState txn = state.findTxn(id, token);
                 if (state.isBlocking(range, token, id, bound)
                         && !(isAdvancing && txn != null && (txn.isCommitted() || txn.getOrder() != null))) {
                     unblocker.resolveTransaction(id, token);

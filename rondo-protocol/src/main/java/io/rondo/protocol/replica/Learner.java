@@ -4,11 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import io.rondo.protocol.host.Event;
 import io.rondo.protocol.host.Observer;
+import io.rondo.protocol.message.Apply;
 import io.rondo.protocol.message.Commit;
 import io.rondo.protocol.message.Invalidate;
 import io.rondo.protocol.message.Outcome;
 import io.rondo.protocol.message.OutcomeStored;
 import io.rondo.protocol.message.StoreOutcome;
+import io.rondo.protocol.message.StoreParts;
 import io.rondo.protocol.ring.Ring;
 import io.rondo.protocol.runtime.Address;
 import io.rondo.protocol.runtime.Identity;
@@ -24,11 +26,13 @@ import io.rondo.protocol.txn.Dependencies;
 import io.rondo.protocol.txn.Effect;
 import io.rondo.protocol.txn.Timestamp;
 import io.rondo.protocol.txn.TokenOutcome;
+import io.rondo.protocol.txn.TxnId;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Records decisions and outcomes, and applies each token's outcomes in predecessor order, without reading storage. */
@@ -60,7 +64,17 @@ public final class Learner {
     }
 
     public void onCommit(Commit commit) {
-        TxnState txn = state.witnessHeld(commit.id(), commit.tokens());
+        if (commit.id().isSliced()) {
+            for (int index : listHeldIndexes(commit.tokens())) {
+                learnCommit(commit.select(new int[] {index}), new long[] {commit.tokens()[index]});
+            }
+        } else {
+            learnCommit(commit, commit.tokens());
+        }
+    }
+
+    private void learnCommit(Commit commit, long[] tokens) {
+        TxnState txn = state.witnessHeld(commit.id(), tokens);
         if (txn != null) {
             state.learnCommit(txn, commit);
             advanceTokens(txn);
@@ -68,6 +82,16 @@ public final class Learner {
     }
 
     public void onInvalidate(Invalidate invalidate) {
+        if (invalidate.id().isSliced()) {
+            for (int index : listHeldIndexes(invalidate.tokens())) {
+                learnInvalidation(invalidate.select(new int[] {index}));
+            }
+        } else {
+            learnInvalidation(invalidate);
+        }
+    }
+
+    private void learnInvalidation(Invalidate invalidate) {
         TxnState txn = state.witnessHeld(invalidate.id(), invalidate.tokens());
         if (txn != null && !isSuperseded(invalidate, txn)) {
             state.learnInvalidation(txn);
@@ -86,17 +110,62 @@ public final class Learner {
     }
 
     public void onOutcome(Address sender, Outcome outcome) {
-        TxnState txn = state.witnessHeld(outcome.id(), outcome.tokens());
+        learnOutcome(outcome);
+        if (outcome instanceof StoreOutcome) {
+            acknowledgeOutcome(sender, outcome.id(), selectHeldTokens(outcome.getDestinationTokens()));
+        }
+    }
+
+    /**
+     * After the loss of the anchor, a token is omitted if none of its voters has the part. So only a voter takes a part from the anchor,
+     * and only while it does not know of such a loss.
+     */
+    public void onParts(Address sender, StoreParts parts, Consumer<Apply> partListener) {
+        if (ring.predatesLoss(parts.id(), parts.anchorToken())) {
+            return;
+        }
+        int[] indexes = IntStream.of(listHeldIndexes(parts.tokens()))
+                .filter(index -> ring.getShards(
+                                ring.getRange(parts.tokens()[index]), parts.id().getEpoch())
+                        .voters()
+                        .contains(self.getNodeId()))
+                .toArray();
+        for (int index : indexes) {
+            Apply part = parts.toApply(index);
+            learnOutcome(part);
+            partListener.accept(part);
+        }
+        acknowledgeOutcome(sender, parts.id(), parts.selectTokens(indexes));
+    }
+
+    /** See {@link ReplicaState#raiseFrontier}. */
+    public void raiseFrontier(TokenState token, Timestamp frontier) {
+        state.raiseFrontier(token, frontier);
+        advanceToken(token);
+    }
+
+    private void learnOutcome(Outcome outcome) {
+        TxnState txn = state.witnessHeld(outcome.id(), outcome.getDestinationTokens());
         if (txn != null) {
+            boolean isNewPart = outcome.id().isSliced() && txn.getEntries()[0].getOutcome() == null;
             state.learnOutcome(txn, outcome);
             advanceTokens(txn);
-        }
-        if (outcome instanceof StoreOutcome) {
-            long[] heldTokens = selectHeldTokens(outcome.tokens());
-            if (heldTokens.length > 0) {
-                outbox.send(sender, new OutcomeStored(outcome.id(), heldTokens));
+            if (isNewPart) {
+                state.saveUnappliedPart(txn);
             }
         }
+    }
+
+    private void acknowledgeOutcome(Address sender, TxnId id, long[] heldTokens) {
+        if (heldTokens.length > 0) {
+            outbox.send(sender, new OutcomeStored(id, heldTokens));
+        }
+    }
+
+    private int[] listHeldIndexes(long[] tokens) {
+        return IntStream.range(0, tokens.length)
+                .filter(index -> state.findRangeOfToken(tokens[index]) != null)
+                .toArray();
     }
 
     /**

@@ -22,6 +22,7 @@ import io.rondo.protocol.state.RangeState;
 import io.rondo.protocol.state.ReplicaState;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.LongStream;
 
 /**
  * Bounds the memory of a replica. It ignores new transactions while its disk stalls, and catches up later.
@@ -126,17 +127,20 @@ public final class MemoryGuard {
         if (isDiskStalled && message instanceof Message.ForTransaction) {
             return true;
         }
-        if (isDiskFull && message instanceof Message.ForTransaction transaction && isSuspended(transaction.tokens())) {
+        if (isDiskFull
+                && message instanceof Message.ForTransaction transaction
+                && isSuspended(transaction.getDestinationTokens())) {
             return true;
         }
         // The margin admits the invalidation of a refused transaction, whose client then gets a definite error.
         long stateBytes = state.getStateBytes() - maxBytes / 4;
         if (stateBytes < maxBytes / 3
                 || !(message instanceof Message.ForTransaction request)
-                || state.findTxn(request.id()) != null) {
+                || LongStream.of(request.getDestinationTokens())
+                        .anyMatch(token -> state.findTxn(request.id(), token) != null)) {
             return false;
         }
-        for (long token : request.tokens()) {
+        for (long token : request.getDestinationTokens()) {
             RangeState range = state.findRangeOfToken(token);
             if (range != null && exceedsLimit(token, stateBytes) && isDispensable(senderNodeId, request, range)) {
                 return true;

@@ -92,7 +92,7 @@ public final class StallDetector {
     }
 
     private boolean needsOtherRange(TxnId id, TokenState token) {
-        TxnState txn = state.findTxn(id);
+        TxnState txn = state.findTxn(id, token.getToken());
         Definition definition = txn == null ? null : txn.getDefinition();
         return definition != null
                 && ring.spansReplicaSets(

@@ -34,6 +34,7 @@ public final class Outbox {
     private final Scheduler scheduler;
     private final Peers peers;
     private final CrashVectorSender crashVectors;
+    private final SliceIndex slices;
     private final long lazySyncMicros;
 
     private final ArrayDeque<Held> held = new ArrayDeque<>();
@@ -62,13 +63,19 @@ public final class Outbox {
         this.scheduler = scheduler;
         this.peers = peers;
         this.crashVectors = crashVectors;
+        this.slices = new SliceIndex(ring);
         this.lazySyncMicros = settings.minRetryMicros();
         this.syncTimer = new SyncTimer(settings);
     }
 
-    /** Sends {@code message} to the event loops of {@code nodeId} that it concerns. */
+    /** Sends {@code message} to the event loops of {@code nodeId} that it concerns. Of a sliced transaction, it sends only that node's slice. */
     public void send(int nodeId, Message message) {
-        send(nodeId, Network.ROUTED, message);
+        Message slice = message instanceof Message.Sliceable whole && whole.id().isSliced()
+                ? slices.findSlice(whole, nodeId)
+                : message;
+        if (slice != null) {
+            send(nodeId, Network.ROUTED, slice);
+        }
     }
 
     public void send(Address address, Message message) {
@@ -118,7 +125,7 @@ public final class Outbox {
             case Commit commit ->
                 observer.onCommitted(commit.id(), commit.getTimestamp(), commit.tokens(), commit.dependencies());
             case StoreOutcome outcome -> observer.onExecuted(outcome);
-            default -> observer.onInvalidated(decision.id());
+            default -> observer.onInvalidated((Invalidate) decision);
         }
         deliverLocally(decision);
     }
@@ -138,19 +145,30 @@ public final class Outbox {
 
     /** Sends a decision or an outcome to the other engines that replicate or coordinate the transaction. */
     public void broadcast(Message.ForTransaction message) {
+        sendToReplicas(message);
+        Address coordinator = Address.ofCoordinator(message.id());
+        if (!coordinator.equals(self.getAddress())) {
+            send(coordinator, message);
+        }
+    }
+
+    /** Sends {@code message} to the other engines that replicate its tokens. This engine may get it too. */
+    public void sendToReplicas(Message.ForTransaction message) {
+        if (message.id().isSliced() && message instanceof Message.Sliceable whole) {
+            for (int nodeId : slices.listNodeIds(whole)) {
+                send(nodeId, message);
+            }
+            return;
+        }
         NodeSet nodeIds = NodeSet.EMPTY;
         boolean hasOtherLocalLoop = false;
-        for (long token : message.tokens()) {
+        for (long token : message.getDestinationTokens()) {
             int range = ring.getRange(token);
             NodeSet voters = ring.getBarrierShards(range).voters();
             nodeIds = nodeIds.union(voters);
             hasOtherLocalLoop |= !self.ownsRange(range) && voters.contains(self.getNodeId());
         }
         sendToEach(nodeIds, hasOtherLocalLoop, message);
-        Address coordinator = Address.ofCoordinator(message.id());
-        if (!coordinator.equals(self.getAddress())) {
-            send(coordinator, message);
-        }
     }
 
     /**

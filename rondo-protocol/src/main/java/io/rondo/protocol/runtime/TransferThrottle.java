@@ -9,8 +9,10 @@ import io.rondo.protocol.message.Message;
 import io.rondo.protocol.message.PreAccept;
 import io.rondo.protocol.message.Recover;
 import io.rondo.protocol.message.StoreOutcome;
+import io.rondo.protocol.message.StoreParts;
 import io.rondo.protocol.ring.Ring;
 import io.rondo.protocol.txn.Definition;
+import io.rondo.protocol.txn.Effect;
 import io.rondo.protocol.txn.TxnId;
 import java.util.HashMap;
 import java.util.List;
@@ -177,6 +179,8 @@ public final class TransferThrottle {
                 request.definition() == null ? 0 : request.definition().countBytes();
             case Commit commit -> commit.definition().countBytes();
             case StoreOutcome whole -> whole.countBytes() + sumLengths(whole.results());
+            case StoreParts parts ->
+                parts.effects().stream().mapToLong(Effect::countBytes).sum();
             case Apply apply -> apply.part().effect().countBytes() + sumLengths(apply.results());
             default -> 0;
         };

@@ -109,7 +109,7 @@ public final class CopyWriter {
      */
     public void copyApplied(RangeState range, AppliedOutcomes applied, LongPredicate isCopiedLater) {
         for (StoreOutcome whole : applied.unreplicated()) {
-            TxnState txn = state.witnessHeld(whole.id(), whole.tokens());
+            TxnState txn = state.witnessHeld(whole.id(), whole.getDestinationTokens());
             // Without a state the transaction is below the watermark, which passes only replicated outcomes.
             if (txn != null) {
                 state.learnOutcome(txn, whole);
@@ -120,7 +120,7 @@ public final class CopyWriter {
                     ? records.appendRelocated(part, false)
                     : records.appendApplied(part, null);
             indexes.markApplied(range, part, position);
-            state.reportIfReplicationAssumed(part.id(), state.findTxn(part.id()));
+            state.reportIfReplicationAssumed(part.id(), part.token(), state.findTxn(part.id(), part.token()));
         }
     }
 

@@ -346,15 +346,16 @@ final class JournalRecords {
 
     private void replayTransaction(long position, @Nullable Object attachment, ByteReader buffer) {
         TxnId id = TxnCodec.readId(buffer);
+        long token = 0;
         for (int remaining = buffer.readVarint(); remaining > 0; remaining--) {
-            long token = buffer.readLong();
+            token = buffer.readLong();
             TokenEntry entry = indexes.getOrCreateEntry(getRangeOfToken(token), id, token);
             entry.voteMicros = buffer.readLong();
             if (entry.voteMicros != TokenEntry.NO_VOTE) {
                 indexes.setVotePosition(entry.token.range, id, token, position);
             }
         }
-        TxnState txn = requireNonNull(indexes.txns.get(id));
+        TxnState txn = requireNonNull(indexes.findTxn(id, token));
         indexes.setFirstPosition(txn, Math.min(txn.firstPosition, position));
         indexes.witnessTimestamp(txn, buffer.readLong());
         long decidedMicros = buffer.readLong();

@@ -20,6 +20,7 @@ import io.rondo.protocol.txn.Notice;
 import io.rondo.protocol.txn.Timestamp;
 import io.rondo.protocol.txn.TokenOutcome;
 import io.rondo.protocol.txn.TxnId;
+import io.rondo.protocol.txn.TxnRef;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.ArrayList;
@@ -42,7 +43,9 @@ final class ReplicaIndexes {
 
     final List<RangeState> heldRanges = new ArrayList<>();
 
-    final Map<TxnId, TxnState> txns = new HashMap<>();
+    /** By {@link TxnRef#createStateKey}. */
+    final Map<Object, TxnState> txns = new HashMap<>();
+
     final TokenTable tokens = new TokenTable();
     final RecoveryBounds recoveryBounds = new RecoveryBounds();
     final UnsealedIndex unsealed = new UnsealedIndex();
@@ -81,8 +84,13 @@ final class ReplicaIndexes {
     }
 
     @Nullable
+    TxnState findTxn(TxnId id, long token) {
+        return txns.get(TxnRef.createStateKey(id, token));
+    }
+
+    @Nullable
     TokenEntry findEntry(TxnId id, long token) {
-        TxnState txn = txns.get(id);
+        TxnState txn = findTxn(id, token);
         return txn == null ? null : txn.findEntry(token);
     }
 
@@ -94,10 +102,10 @@ final class ReplicaIndexes {
     }
 
     TokenEntry getOrCreateEntry(RangeState range, TxnId id, long token) {
-        TxnState txn = txns.get(id);
+        TxnState txn = findTxn(id, token);
         if (txn == null) {
             txn = new TxnState(id);
-            txns.put(id, txn);
+            txns.put(TxnRef.createStateKey(id, token), txn);
         }
         TokenEntry entry = txn.findEntry(token);
         if (entry != null) {
@@ -152,8 +160,8 @@ final class ReplicaIndexes {
     }
 
     void setDefinition(TxnState txn, Definition definition) {
-        txn.definition = definition;
-        raisePayloadBytes(txn, definition.countBytes());
+        txn.definition = txn.id.isSliced() ? definition.selectToken(txn.entries[0].token.token) : definition;
+        raisePayloadBytes(txn, txn.definition.countBytes());
     }
 
     void learnInvalidation(TxnState txn) {
@@ -370,7 +378,7 @@ final class ReplicaIndexes {
         txn.removeEntry(entry);
         if (txn.entries.length == 0) {
             entryBytes -= txn.payloadBytes;
-            txns.remove(txn.id);
+            txns.remove(TxnRef.createStateKey(txn.id, entry.token.token));
         }
     }
 

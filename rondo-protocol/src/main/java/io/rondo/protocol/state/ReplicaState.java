@@ -133,8 +133,9 @@ public final class ReplicaState {
         return indexes.tokens.findState(token);
     }
 
-    public @Nullable TxnState findTxn(TxnId id) {
-        return indexes.txns.get(id);
+    /** The state that {@code id} has on {@code token}. Unless it is sliced, another token may have created that. */
+    public @Nullable TxnState findTxn(TxnId id, long token) {
+        return indexes.findTxn(id, token);
     }
 
     public @Nullable TokenEntry findEntry(TxnId id, long token) {
@@ -178,7 +179,7 @@ public final class ReplicaState {
 
     /** The commit timestamp of {@code id}, if this engine has it in memory. */
     public @Nullable Timestamp findTimestamp(TxnId id, long token) {
-        TxnState txn = findTxn(id);
+        TxnState txn = findTxn(id, token);
         if (txn != null && txn.isCommitted()) {
             return txn.getTimestamp();
         }
@@ -201,12 +202,15 @@ public final class ReplicaState {
         if (range.isSettled(id, token)) {
             return false;
         }
-        TxnState txn = findTxn(id);
+        TxnState txn = findTxn(id, token);
         TokenEntry entry = txn == null ? null : txn.findEntry(token);
         if (entry != null ? entry.isApplied : indexes.hasApplied(range, id, token)) {
             return false;
         }
         if (txn == null || !txn.isDecided()) {
+            if (id.isSliced() && bound != null && id.toTimestamp(id.micros()).isAfter(bound)) {
+                return false; // Its order at t0 is never announced, and it may wait for the transaction at the bound.
+            }
             return txn == null || txn.order == null || bound == null || bound.isAfter(txn.order.getTimestamp());
         }
         return !txn.isInvalid() && (bound == null || bound.isAfter(txn.getTimestamp()));
@@ -371,8 +375,13 @@ public final class ReplicaState {
         return entry;
     }
 
-    /** Witnesses {@code id} on those of {@code tokens} that this engine holds, and on which it has neither applied nor evicted it. */
+    /**
+     * Witnesses {@code id} on those of {@code tokens} that this engine holds, and on which it has neither applied nor evicted it.
+     *
+     * @param tokens exactly one if {@code id} is sliced
+     */
     public @Nullable TxnState witnessHeld(TxnId id, long[] tokens) {
+        checkState(!id.isSliced() || tokens.length == 1, "the sliced %s is witnessed on several tokens", id);
         TxnState txn = null;
         for (long token : tokens) {
             RangeState range = findRangeOfToken(token);
@@ -383,7 +392,7 @@ public final class ReplicaState {
                 txn = witness(range, id, token).txn;
             }
         }
-        return txn != null ? txn : findTxn(id);
+        return txn != null ? txn : findTxn(id, tokens[0]);
     }
 
     /** Makes later votes on the tokens of {@code txn} exceed {@code micros}. */
@@ -473,10 +482,24 @@ public final class ReplicaState {
 
     /** Journals an unreplicated outcome for each token that lacked it, so that it outlasts the drop of the other tokens' ranges. */
     public void learnOutcome(TxnState txn, Outcome outcome) {
+        long firstToken = txn.entries[0].token.token;
         if (indexes.learnOutcome(txn, outcome) && txn.getStatus() == TxnStatus.EXECUTED) {
             records.appendTransaction(txn);
         }
-        reportIfReplicationAssumed(txn.id, txn);
+        reportIfReplicationAssumed(txn.id, firstToken, txn);
+    }
+
+    /** Journals the part of the sliced {@code txn} if that waits for its predecessor. The record of its application stores it otherwise. */
+    public void saveUnappliedPart(TxnState txn) {
+        if (txn.getStatus() == TxnStatus.REPLICATED && txn.entries.length > 0 && txn.entries[0].outcome != null) {
+            records.appendTransaction(txn);
+        }
+    }
+
+    /** Raises the frontier of {@code token} to {@code frontier}. Every transaction up to that is applied here or invalid. */
+    public void raiseFrontier(TokenState token, Timestamp frontier) {
+        token.raiseLastApplied(frontier);
+        indexes.tokens.raiseLastApplied(token.token, frontier);
     }
 
     /** Applies the outcome of {@code entry}, whose predecessor is applied. */
@@ -632,9 +655,9 @@ public final class ReplicaState {
         indexes.scrubCursor = cursor;
     }
 
-    void reportIfReplicationAssumed(TxnId id, @Nullable TxnState txn) {
+    void reportIfReplicationAssumed(TxnId id, long token, @Nullable TxnState txn) {
         if (txn == null || txn.getStatus() == TxnStatus.REPLICATED) {
-            observer.onReplicationAssumed(id);
+            observer.onReplicationAssumed(id, token);
         }
     }
 }

@@ -19,8 +19,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What one engine knows of a transaction. It exists while the transaction has an {@link TokenEntry} here.
- *
+ * What one engine knows of a transaction. It exists while the transaction has a {@link TokenEntry} here. A {@linkplain TxnId#isSliced sliced} transaction has a
+ * separate state for each token.
  */
 public final class TxnState {
     static final TokenEntry[] NO_ENTRIES = {};
@@ -126,6 +126,11 @@ public final class TxnState {
 
     public @Nullable Acceptance getAccepted() {
         return accepted;
+    }
+
+    /** The encoded outcome that this engine has accepted for an undecided transaction. */
+    public byte @Nullable [] findAcceptedOutcome() {
+        return accepted == null ? null : accepted.outcome();
     }
 
     public TxnStatus getStatus() {

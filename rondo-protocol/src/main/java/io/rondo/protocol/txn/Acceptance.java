@@ -15,6 +15,15 @@ public record Acceptance(Ballot ballot, long micros, byte @Nullable [] outcome) 
         this(ballot, micros, null);
     }
 
+    /** This value without the bytes of its outcome, for a receiver that has them. A sliced transaction has at most one outcome. */
+    public Acceptance toReference() {
+        return new Acceptance(ballot, micros, new byte[0]);
+    }
+
+    public boolean isReference() {
+        return outcome != null && outcome.length == 0;
+    }
+
     public long countOutcomeBytes() {
         return outcome == null ? 0 : outcome.length;
     }

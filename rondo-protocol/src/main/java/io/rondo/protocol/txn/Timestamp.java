@@ -25,6 +25,11 @@ public record Timestamp(long micros, long origin, long sequence) implements Comp
         return origin == 0;
     }
 
+    /** Whether this is the timestamp of a {@linkplain TxnId#isSliced sliced} transaction. */
+    public boolean isSliced() {
+        return new TxnId(micros, origin, sequence).isSliced();
+    }
+
     public boolean belongsTo(TxnId id) {
         return origin == id.origin() && sequence == id.sequence();
     }

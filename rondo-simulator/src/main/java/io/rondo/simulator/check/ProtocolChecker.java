@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.rondo.protocol.archive.LogEntry;
 import io.rondo.protocol.message.Commit;
+import io.rondo.protocol.message.StoreOutcome;
 import io.rondo.protocol.ring.Loss;
 import io.rondo.protocol.ring.Ranges;
 import io.rondo.protocol.row.Keys;
@@ -48,6 +49,7 @@ public final class ProtocolChecker {
     private final Trace trace;
     private final Map<TxnId, long[]> proposedTokens = new HashMap<>();
     private final Map<TxnId, Commit> orders = new HashMap<>();
+    private final Map<TxnId, SlicedTransaction> slicedTransactions = new HashMap<>();
     private final Set<TxnId> invalidatedIds = new HashSet<>();
     /** The invalidations that precede a loss. Every later one is final. */
     private final Set<TxnId> revocableInvalidationIds = new HashSet<>();
@@ -124,7 +126,17 @@ public final class ProtocolChecker {
         }
     }
 
-    public void checkInvalidation(TxnId id) {
+    public void recordAnchor(TxnId id, long token) {
+        if (id.isSliced()) {
+            getSliced(id).anchorToken = token;
+        }
+    }
+
+    public void checkInvalidation(TxnId id, long[] tokens) {
+        if (id.isSliced()) {
+            LongStream.of(tokens).forEach(token -> checkOmission(getSliced(id), token));
+            return;
+        }
         if (commits.containsKey(id)) {
             throw trace.createViolation(Invariant.AGREEMENT, id, "was committed, and is invalidated");
         }
@@ -133,12 +145,29 @@ public final class ProtocolChecker {
 
     /** Records the order of a transaction with an anchor, which counts as its commit once the outcome is decided. */
     public void recordOrder(Commit order) {
-        if (orders.put(order.id(), order) != null) {
+        if (order.id().isSliced()) {
+            recordSlicedOrder(getSliced(order.id()), order);
+        } else if (orders.put(order.id(), order) != null) {
             throw trace.createViolation(Invariant.AGREEMENT, order.id(), "was ordered twice");
         }
     }
 
+    public void recordProposedOutcome(StoreOutcome outcome) {
+        SlicedTransaction sliced = getSliced(outcome.id());
+        if (sliced.proposedOutcome != null) {
+            throw trace.createViolation(Invariant.AGREEMENT, outcome.id(), "has a second outcome");
+        }
+        sliced.proposedOutcome = outcome;
+    }
+
     public void checkExecution(TxnId id, List<Effect> effects, List<byte[]> results) {
+        checkEffects(
+                id,
+                effects,
+                id.isSliced() ? checkSlicedCommit(getSliced(id), effects).results() : results);
+    }
+
+    private void checkEffects(TxnId id, List<Effect> effects, List<byte[]> results) {
         Commit order = orders.remove(id);
         if (order != null && !results.isEmpty()) {
             checkCommit(id, order.getTimestamp(), order.tokens(), order.dependencies());
@@ -171,6 +200,10 @@ public final class ProtocolChecker {
             throw trace.createViolation(
                     Invariant.AGREEMENT, id, "commits at", transaction.timestamp, "but applies at", timestamp);
         }
+        if (id.isSliced() && getSliced(id).isOmitted(effect.token()) && !predatesLoss(id, effect.token())) {
+            throw trace.createViolation(
+                    Invariant.AGREEMENT, id, "is omitted on", effect.token(), "but applies at", replica);
+        }
         checkWrites(transaction, effect);
         Timestamp previous = lastApplied.put(new ReplicaToken(replica, effect.token()), timestamp);
         if (previous != null && !timestamp.isAfter(previous)) {
@@ -178,12 +211,17 @@ public final class ProtocolChecker {
         }
     }
 
-    /** Whether {@code id} has executed, and no replica needs to keep its whole outcome. Only then may a digest stand for it. */
-    public boolean isReplicated(TxnId id) {
+    /** Whether {@code id} has executed, and no replica of {@code token} needs to keep its whole outcome. Only then may a digest stand for it. */
+    public boolean isReplicated(TxnId id, long token) {
         CommittedTransaction transaction = commits.get(id);
         return transaction != null
                 && transaction.isExecuted()
-                && (transaction.tokens.length == 1 || transaction.isReplicated);
+                && (!keepsWholeOutcome(transaction, token) || transaction.isReplicated);
+    }
+
+    private boolean keepsWholeOutcome(CommittedTransaction transaction, long token) {
+        return transaction.tokens.length > 1
+                && (!transaction.id.isSliced() || token == getSliced(transaction.id).anchorToken);
     }
 
     public void recordReplication(TxnId id) {
@@ -191,10 +229,20 @@ public final class ProtocolChecker {
     }
 
     /** {@code replica} relies on the other tokens of {@code id} having their outcome. */
-    public void checkReplication(Object replica, TxnId id) {
+    public void checkReplication(Object replica, TxnId id, long token) {
         CommittedTransaction transaction = getCommit(id);
-        if (transaction.tokens.length > 1 && !transaction.isReplicated && !predatesAnyLoss(id)) {
+        if (keepsWholeOutcome(transaction, token) && !transaction.isReplicated && !predatesAnyLoss(id)) {
             throw trace.createViolation(Invariant.REPLICATION, id, "is not replicated, but", replica, "assumes that");
+        }
+    }
+
+    /** {@code replica} tells another token that the anchor of {@code id} no longer keeps an outcome for it. */
+    public void checkAnchorFinished(Object replica, TxnId id) {
+        long anchorToken = getSliced(id).anchorToken;
+        if (commits.containsKey(id)) {
+            checkReplication(replica, id, anchorToken);
+        } else {
+            checkOmission(getSliced(id), anchorToken);
         }
     }
 
@@ -292,12 +340,17 @@ public final class ProtocolChecker {
         return completeness != null && completeness.covers(id, token);
     }
 
-    /** Whether {@code id} must never commit. */
-    public boolean isRuledOut(TxnId id) {
+    /** Whether {@code id} must never commit on {@code token}. */
+    public boolean isRuledOut(TxnId id, long token) {
+        if (id.isSliced()) {
+            SlicedTransaction sliced = getSliced(id);
+            return sliced.isOmitted(token)
+                    || (!commits.containsKey(id) && (isSettled(id, token) || isSettled(id, sliced.anchorToken)));
+        }
         return invalidatedIds.contains(id)
                 || (!commits.containsKey(id)
                         && LongStream.of(requireNonNull(proposedTokens.get(id)))
-                                .anyMatch(token -> isSettled(id, token)));
+                                .anyMatch(other -> isSettled(id, other)));
     }
 
     /** A transaction that has committed and has not executed, or null. */
@@ -329,6 +382,72 @@ public final class ProtocolChecker {
                                         part.getValue().writes(),
                                         part.getValue().changes())))
                 .toList();
+    }
+
+    private SlicedTransaction getSliced(TxnId id) {
+        return slicedTransactions.computeIfAbsent(id, SlicedTransaction::new);
+    }
+
+    private void recordSlicedOrder(SlicedTransaction sliced, Commit order) {
+        if (sliced.timestamp != null && !sliced.timestamp.equals(order.getTimestamp())) {
+            throw trace.createViolation(
+                    Invariant.AGREEMENT, sliced.id, "is ordered at", sliced.timestamp, "and at", order.getTimestamp());
+        }
+        sliced.timestamp = order.getTimestamp();
+        for (int index = 0; index < order.tokens().length; index++) {
+            sliced.dependenciesByToken.putIfAbsent(
+                    order.tokens()[index], order.dependencies().get(index));
+        }
+    }
+
+    /** The first decision commits the transaction on the tokens of its proposed outcome, which is returned. */
+    private StoreOutcome checkSlicedCommit(SlicedTransaction sliced, List<Effect> effects) {
+        StoreOutcome proposed = sliced.proposedOutcome;
+        long[] tokens = effects.stream().mapToLong(Effect::token).toArray();
+        if (proposed == null
+                || !Arrays.equals(proposed.tokens(), tokens)
+                || proposed.findPart(sliced.anchorToken) == null) {
+            throw trace.createViolation(
+                    Invariant.AGREEMENT, sliced.id, "has an outcome that was not proposed, on", tokens);
+        }
+        if (!commits.containsKey(sliced.id)) {
+            for (long token : tokens) {
+                if (sliced.isOmitted(token) && !predatesLoss(sliced.id, sliced.anchorToken)) {
+                    throw trace.createViolation(
+                            Invariant.AGREEMENT, sliced.id, "was omitted on", token, "and commits there");
+                } else if (!sliced.dependenciesByToken.containsKey(token)
+                        || !sliced.id.toTimestamp(proposed.micros()).equals(sliced.timestamp)) {
+                    throw trace.createViolation(Invariant.AGREEMENT, sliced.id, "commits without its order on", token);
+                }
+            }
+            long[] retained = LongStream.of(tokens)
+                    .filter(token -> !sliced.omittedTokens.contains(token))
+                    .toArray();
+            checkCommit(
+                    sliced.id,
+                    requireNonNull(sliced.timestamp),
+                    retained,
+                    LongStream.of(retained)
+                            .mapToObj(sliced.dependenciesByToken::get)
+                            .toList());
+        }
+        return proposed;
+    }
+
+    /** Only the loss of the anchor revokes a part. No remaining replica may have it then: see {@link #checkApply}. */
+    private void checkOmission(SlicedTransaction sliced, long token) {
+        CommittedTransaction transaction = commits.get(sliced.id);
+        if (transaction != null
+                && Arrays.binarySearch(transaction.tokens, token) >= 0
+                && !predatesLoss(sliced.id, token)) {
+            if (!predatesLoss(sliced.id, sliced.anchorToken)) {
+                throw trace.createViolation(
+                        Invariant.AGREEMENT, sliced.id, "was committed on", token, "and is omitted there");
+            }
+            getCommits(token).remove(transaction.timestamp);
+            transaction.effectsByToken.remove(token);
+        }
+        sliced.omittedTokens.add(token);
     }
 
     private void addCommit(CommittedTransaction transaction) {
@@ -385,7 +504,8 @@ public final class ProtocolChecker {
     }
 
     private void checkPredecessor(CommittedTransaction transaction, Effect effect) {
-        if (predatesLoss(transaction.id, effect.token())) {
+        if (predatesLoss(transaction.id, effect.token())
+                || (transaction.id.isSliced() && getSliced(transaction.id).isOmitted(effect.token()))) {
             return;
         }
         Map.Entry<Timestamp, CommittedTransaction> previous =

@@ -27,7 +27,7 @@ public interface ClaimChecker {
 
     default void onAnchor(TxnId id, long token) {}
 
-    default void onInvalidation(Replica replica, TxnId id) {}
+    default void onInvalidation(Replica replica, TxnId id, long[] tokens) {}
 
     default void onExecution(Timestamp timestamp, List<Effect> effects) {}
 

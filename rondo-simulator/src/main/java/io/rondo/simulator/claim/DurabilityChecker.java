@@ -6,6 +6,7 @@ import io.rondo.protocol.message.Barrier;
 import io.rondo.protocol.message.BarrierReply;
 import io.rondo.protocol.message.Message;
 import io.rondo.protocol.message.NoticeStored;
+import io.rondo.protocol.message.OutcomeDecided;
 import io.rondo.protocol.message.OutcomeStored;
 import io.rondo.protocol.message.PreAccept;
 import io.rondo.protocol.message.Progress;
@@ -13,6 +14,7 @@ import io.rondo.protocol.message.Promise;
 import io.rondo.protocol.message.Recover;
 import io.rondo.protocol.message.RestartNotice;
 import io.rondo.protocol.message.StoreOutcome;
+import io.rondo.protocol.message.StoreParts;
 import io.rondo.protocol.message.Vote;
 import io.rondo.protocol.ring.RangeStatus;
 import io.rondo.protocol.txn.Acceptance;
@@ -52,6 +54,8 @@ final class DurabilityChecker implements ClaimChecker {
             case StoreOutcome request
             when senderNodeId != receiver.getNodeId() ->
                 new Claim(receiver, OutcomeStored.class, request.id(), senderNodeId);
+            case StoreParts request -> new Claim(receiver, OutcomeStored.class, request.id(), senderNodeId);
+            case OutcomeDecided request -> new Claim(receiver, OutcomeStored.class, request.id(), senderNodeId);
             case Barrier request -> new Claim(receiver, BarrierReply.class, request.range(), request.micros());
             case RestartNotice request ->
                 new Claim(

@@ -3,7 +3,6 @@ package io.rondo.simulator.claim;
 import io.rondo.protocol.message.Message;
 import io.rondo.protocol.message.PreAccept;
 import io.rondo.protocol.txn.Definition;
-import io.rondo.protocol.txn.TxnId;
 import io.rondo.protocol.txn.TxnRef;
 import java.util.Collection;
 import java.util.HashMap;
@@ -17,7 +16,9 @@ final class MemberVotes implements ClaimChecker {
 
     private record LoopId(int nodeId, int loopIndex) {}
 
-    private final Map<TxnId, MemberVote> votes = new LinkedHashMap<>();
+    /** By {@link TxnRef#createStateKey}. */
+    private final Map<Object, MemberVote> votes = new LinkedHashMap<>();
+
     private final Map<LoopId, Replica> newestReplicas = new HashMap<>();
     private final Map<Replica, Long> recoveredPositions = new HashMap<>();
 
@@ -32,7 +33,13 @@ final class MemberVotes implements ClaimChecker {
     @Override
     public void onSend(Replica sender, int receiverNodeId, Message message) {
         if (message instanceof PreAccept request) {
-            votes.putIfAbsent(request.id(), new MemberVote(sender, request.definition(), sender.getEndPosition()));
+            for (long token : request.tokens()) {
+                Definition definition =
+                        request.id().isSliced() ? request.definition().selectToken(token) : request.definition();
+                votes.putIfAbsent(
+                        TxnRef.createStateKey(request.id(), token),
+                        new MemberVote(sender, definition, sender.getEndPosition()));
+            }
         }
     }
 
@@ -47,7 +54,7 @@ final class MemberVotes implements ClaimChecker {
     }
 
     boolean hasDurableVote(TxnRef ref) {
-        MemberVote vote = votes.get(ref.id());
+        MemberVote vote = votes.get(TxnRef.createStateKey(ref.id(), ref.token()));
         // The only replica of all tokens sends no PreAccept.
         return vote == null
                 || (vote.definition().isMember()[vote.definition().indexOf(ref.token())] && isDurable(vote));

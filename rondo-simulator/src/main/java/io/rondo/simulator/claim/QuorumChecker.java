@@ -4,13 +4,18 @@ import static java.util.Objects.requireNonNull;
 
 import io.rondo.protocol.message.Accept;
 import io.rondo.protocol.message.Accepted;
+import io.rondo.protocol.message.AnchorFinished;
 import io.rondo.protocol.message.Invalidate;
 import io.rondo.protocol.message.Message;
+import io.rondo.protocol.message.OutcomeDecided;
 import io.rondo.protocol.message.OutcomeStored;
+import io.rondo.protocol.message.Promise;
 import io.rondo.protocol.message.Refusal;
 import io.rondo.protocol.message.StoreOutcome;
+import io.rondo.protocol.message.StoreParts;
 import io.rondo.protocol.message.Vote;
 import io.rondo.protocol.txn.Ballot;
+import io.rondo.protocol.txn.TokenDependencies;
 import io.rondo.protocol.txn.TxnId;
 import io.rondo.protocol.txn.TxnRef;
 import io.rondo.simulator.check.ProtocolChecker;
@@ -21,6 +26,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.stream.LongStream;
 
 /** Each commit, invalidation and claim of replication rests on the durable replies of a quorum. */
@@ -35,9 +41,14 @@ final class QuorumChecker implements ClaimChecker {
     /** The end of the coordinator's journal after it had handled each yes vote. */
     private final Map<NodeRef, Long> yesVotePositions = new HashMap<>();
 
-    private final Map<TxnId, Map<Ballot, Round>> rounds = new HashMap<>();
+    /** By {@link TxnRef#createStateKey}. */
+    private final Map<Object, Map<Ballot, Round>> rounds = new HashMap<>();
+
     private final Map<TxnId, TxnRef> anchors = new HashMap<>();
-    private final Set<TxnId> idsWithoutRecord = new HashSet<>();
+    private final Set<Object> keysWithoutRecord = new HashSet<>();
+    private final Set<TxnRef> refsWithFinishedAnchor = new HashSet<>();
+    private final Map<Ballot, Set<NodeRef>> promises = new HashMap<>();
+    private final Set<TxnRef> proposedParts = new HashSet<>();
     private final Set<NodeRef> storedOutcomes = new HashSet<>();
 
     QuorumChecker(Quorums quorums, MemberVotes memberVotes, ProtocolChecker decisions, Trace trace) {
@@ -60,23 +71,37 @@ final class QuorumChecker implements ClaimChecker {
     @Override
     public void onSend(Replica sender, int receiverNodeId, Message message) {
         switch (message) {
-            case Accept request ->
-                getRounds(request.id()).putIfAbsent(request.value().ballot(), new Round(request, new HashSet<>()));
+            case Accept request -> recordRound(request);
             case Accepted reply -> {
-                Round round = requireNonNull(getRounds(reply.id()).get(reply.ballot()));
-                reply.dependencies()
-                        .forEach(part -> round.acceptances()
-                                .add(new NodeRef(sender.getNodeId(), new TxnRef(reply.id(), part.token()))));
+                for (TokenDependencies part : reply.dependencies()) {
+                    TxnRef ref = new TxnRef(reply.id(), part.token());
+                    requireNonNull(getRounds(ref).get(reply.ballot()))
+                            .acceptances()
+                            .add(new NodeRef(sender.getNodeId(), ref));
+                }
             }
-            case StoreOutcome outcome -> checkAnchoredOutcome(sender, outcome);
+            case Promise reply
+            when reply.id().isSliced() ->
+                promises.computeIfAbsent(reply.ballot(), _ -> new HashSet<>())
+                        .add(new NodeRef(
+                                sender.getNodeId(),
+                                new TxnRef(reply.id(), reply.tokens().getFirst().token())));
+            case AnchorFinished reply -> {
+                decisions.checkAnchorFinished(sender, reply.id());
+                refsWithFinishedAnchor.add(new TxnRef(reply.id(), reply.token()));
+            }
+            case StoreOutcome outcome when !outcome.id().isSliced() -> checkAnchoredOutcome(sender, outcome);
+            case StoreOutcome _, StoreParts _, OutcomeDecided _ ->
+                checkAcceptedOutcome(sender, requireNonNull(anchors.get(((Message.ForTransaction) message).id())));
             case OutcomeStored reply ->
                 LongStream.of(reply.tokens())
                         .forEach(token ->
                                 storedOutcomes.add(new NodeRef(sender.getNodeId(), new TxnRef(reply.id(), token))));
             case Refusal refusal
-            when refusal.reason() instanceof Refusal.NoRecord -> idsWithoutRecord.add(refusal.id());
+            when refusal.reason() instanceof Refusal.NoRecord ->
+                keysWithoutRecord.add(TxnRef.createStateKey(refusal.id(), refusal.token()));
             // A replica also infers this from its completeness, without a quorum.
-            case Invalidate invalidate -> decisions.checkInvalidation(invalidate.id());
+            case Invalidate invalidate -> decisions.checkInvalidation(invalidate.id(), invalidate.tokens());
             default -> {}
         }
     }
@@ -84,6 +109,10 @@ final class QuorumChecker implements ClaimChecker {
     @Override
     public void onCommit(Replica replica, TxnId id, long micros, long[] tokens) {
         List<TxnRef> refs = toRefs(id, tokens);
+        if (id.isSliced()) {
+            refs.forEach(ref -> checkSlicedOrder(replica, ref, micros));
+            return;
+        }
         boolean isFast = micros == id.micros()
                 && (refs.stream().allMatch(ref -> hasYesVotes(ref, Long.MAX_VALUE, false))
                         || refs.stream().allMatch(ref -> hasYesVotes(ref, replica.getSyncedPosition(), true)));
@@ -101,12 +130,16 @@ final class QuorumChecker implements ClaimChecker {
     }
 
     @Override
-    public void onInvalidation(Replica replica, TxnId id) {
+    public void onInvalidation(Replica replica, TxnId id, long[] tokens) {
+        if (id.isSliced()) {
+            toRefs(id, tokens).forEach(ref -> checkOmission(replica, ref));
+            return;
+        }
         boolean isWithdrawn = anchors.containsKey(id)
                 && replica.getNodeId() == id.getNodeId()
                 && !getRounds(id).containsKey(Ballot.OUTCOME);
         if (!isWithdrawn
-                && !idsWithoutRecord.contains(id)
+                && !keysWithoutRecord.contains(id)
                 && getRounds(id).values().stream()
                         .noneMatch(round -> round.request().value().isInvalidation()
                                 && toRefs(id, round.request().tokens()).stream()
@@ -127,13 +160,60 @@ final class QuorumChecker implements ClaimChecker {
     /** An outcome without results drops the commands after a loss. */
     private void checkAnchoredOutcome(Replica sender, StoreOutcome outcome) {
         TxnRef anchor = anchors.get(outcome.id());
-        if (anchor != null
-                && !outcome.results().isEmpty()
-                && getRounds(outcome.id()).values().stream()
-                        .noneMatch(round -> round.request().value().outcome() != null && isAccepted(round, anchor))) {
-            throw trace.createViolation(Invariant.QUORUMS, sender, "sends an outcome without a majority of", anchor);
+        if (anchor != null && !outcome.results().isEmpty()) {
+            checkAcceptedOutcome(sender, anchor);
         }
         anchors.remove(outcome.id());
+    }
+
+    private void checkAcceptedOutcome(Replica sender, TxnRef anchor) {
+        if (getRounds(anchor).values().stream()
+                .noneMatch(round -> round.request().value().outcome() != null && isAccepted(round, anchor))) {
+            throw trace.createViolation(Invariant.QUORUMS, sender, "sends an outcome without a majority of", anchor);
+        }
+    }
+
+    private void recordRound(Accept request) {
+        for (TxnRef ref : toRefs(request.id(), request.tokens())) {
+            getRounds(ref).putIfAbsent(request.value().ballot(), new Round(request, new HashSet<>()));
+        }
+        byte[] outcome = request.value().outcome();
+        if (request.id().isSliced()
+                && outcome != null
+                && request.value().ballot().equals(Ballot.OUTCOME)) {
+            proposedParts.addAll(
+                    toRefs(request.id(), StoreOutcome.decode(outcome).tokens()));
+        }
+    }
+
+    private void checkSlicedOrder(Replica replica, TxnRef ref, long micros) {
+        IntPredicate hasVotedYes = nodeId -> yesVotePositions.containsKey(new NodeRef(nodeId, ref))
+                || (nodeId == ref.id().getNodeId() && memberVotes.hasDurableVote(ref));
+        Round round = getRounds(ref).get(Ballot.ZERO);
+        if (!(micros == ref.id().micros() && quorums.hasMajority(ref, hasVotedYes))
+                && !(round != null && round.request().value().micros() == micros && isAccepted(round, ref))) {
+            throw trace.createViolation(Invariant.QUORUMS, replica, "orders", ref, "without a durable majority");
+        }
+    }
+
+    /** The coordinator may omit any token of which it has proposed no part. Anyone else needs a majority of that token. */
+    private void checkOmission(Replica replica, TxnRef ref) {
+        boolean isWithdrawn = replica.getNodeId() == ref.id().getNodeId()
+                && replica.getIncarnation() == ref.id().getIncarnation()
+                && replica.getLoopIndex() == ref.id().getLoopIndex()
+                && !proposedParts.contains(ref);
+        if (!isWithdrawn
+                && getRounds(ref).values().stream()
+                        .noneMatch(round -> round.request().value().isInvalidation() && isAccepted(round, ref))
+                && !((refsWithFinishedAnchor.contains(ref) || keysWithoutRecord.contains(ref))
+                        && hasPromisedMajority(ref))) {
+            throw trace.createViolation(Invariant.QUORUMS, replica, "omits", ref, "without a majority");
+        }
+    }
+
+    private boolean hasPromisedMajority(TxnRef ref) {
+        return promises.values().stream()
+                .anyMatch(replies -> quorums.hasMajority(ref, nodeId -> replies.contains(new NodeRef(nodeId, ref))));
     }
 
     private void recordYesVotes(int senderNodeId, Message message, long position) {
@@ -164,6 +244,11 @@ final class QuorumChecker implements ClaimChecker {
         return quorums.hasMajority(ref, nodeId -> round.acceptances().contains(new NodeRef(nodeId, ref)));
     }
 
+    private Map<Ballot, Round> getRounds(TxnRef ref) {
+        return rounds.computeIfAbsent(TxnRef.createStateKey(ref.id(), ref.token()), _ -> new HashMap<>());
+    }
+
+    /** {@code id} is not sliced. */
     private Map<Ballot, Round> getRounds(TxnId id) {
         return rounds.computeIfAbsent(id, _ -> new HashMap<>());
     }

@@ -73,8 +73,8 @@ final class WitnessChecker implements ClaimChecker {
                         reply.range(),
                         reply.watermark(),
                         reply.witnessed(),
-                        id -> (id.micros() < reply.micros() || id.getEpoch() < reply.epoch())
-                                && !(reply.scope().digest() != null && decisions.isReplicated(id)));
+                        ref -> (ref.id().micros() < reply.micros() || ref.id().getEpoch() < reply.epoch())
+                                && !(reply.scope().digest() != null && decisions.isReplicated(ref.id(), ref.token())));
             case SurveyReply reply ->
                 checkList(
                         sender,
@@ -90,7 +90,8 @@ final class WitnessChecker implements ClaimChecker {
                         reply.range(),
                         reply.watermark(),
                         reply.witnessed(),
-                        id -> id.getNodeId() == receiverNodeId && id.getIncarnation() < reply.incarnation());
+                        ref -> ref.id().getNodeId() == receiverNodeId
+                                && ref.id().getIncarnation() < reply.incarnation());
             default -> {}
         }
     }
@@ -145,7 +146,7 @@ final class WitnessChecker implements ClaimChecker {
     }
 
     private void checkList(
-            Replica sender, Message reply, int range, Bound watermark, List<TxnRef> listed, Predicate<TxnId> scope) {
+            Replica sender, Message reply, int range, Bound watermark, List<TxnRef> listed, Predicate<TxnRef> scope) {
         for (long token : getTokens(sender).keySet()) {
             if (ranges.getRange(token) == range) {
                 List<TxnId> ids = listed.stream()
@@ -153,7 +154,8 @@ final class WitnessChecker implements ClaimChecker {
                         .map(TxnRef::id)
                         .toList();
                 Timestamp frontier = Timestamp.createBound(watermark.getMicros(token));
-                checkDependencies(sender, reply, token, new Dependencies(frontier, ids), scope);
+                checkDependencies(
+                        sender, reply, token, new Dependencies(frontier, ids), id -> scope.test(new TxnRef(id, token)));
             }
         }
     }
@@ -172,7 +174,8 @@ final class WitnessChecker implements ClaimChecker {
     }
 
     private void reportOmission(Replica sender, Message reply, TxnRef omitted) {
-        if (!decisions.isRuledOut(omitted.id()) && !quorums.mayHaveDropped(sender.getNodeId(), omitted)) {
+        if (!decisions.isRuledOut(omitted.id(), omitted.token())
+                && !quorums.mayHaveDropped(sender.getNodeId(), omitted)) {
             throw trace.createViolation(Invariant.WITNESSES, sender, "has acknowledged", omitted, "but sends", reply);
         }
     }

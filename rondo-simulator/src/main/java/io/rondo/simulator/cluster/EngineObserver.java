@@ -6,7 +6,9 @@ import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.host.Event;
 import io.rondo.protocol.host.Observer;
 import io.rondo.protocol.message.Commit;
+import io.rondo.protocol.message.Invalidate;
 import io.rondo.protocol.message.Outcome;
+import io.rondo.protocol.message.StoreOutcome;
 import io.rondo.protocol.txn.Bound;
 import io.rondo.protocol.txn.Dependencies;
 import io.rondo.protocol.txn.Effect;
@@ -74,6 +76,7 @@ final class EngineObserver implements Observer {
 
     @Override
     public void onAnchored(TxnId id, long token) {
+        checker.recordAnchor(id, token);
         claims.reportStep(claim -> claim.onAnchor(id, token));
     }
 
@@ -86,10 +89,16 @@ final class EngineObserver implements Observer {
     }
 
     @Override
-    public void onInvalidated(TxnId id) {
-        trace.log(loop, "invalidates", id);
-        checker.checkInvalidation(id);
-        claims.reportStep(claim -> claim.onInvalidation(loop, id));
+    public void onInvalidated(Invalidate invalidation) {
+        trace.log(loop, "invalidates", invalidation.id(), invalidation.tokens());
+        checker.checkInvalidation(invalidation.id(), invalidation.tokens());
+        claims.reportStep(claim -> claim.onInvalidation(loop, invalidation.id(), invalidation.tokens()));
+    }
+
+    @Override
+    public void onOutcomeProposed(StoreOutcome outcome) {
+        trace.log(loop, "proposes the outcome of", outcome.id(), outcome.tokens());
+        checker.recordProposedOutcome(outcome);
     }
 
     @Override
@@ -100,8 +109,8 @@ final class EngineObserver implements Observer {
     }
 
     @Override
-    public void onReplicationAssumed(TxnId id) {
-        checker.checkReplication(loop, id);
+    public void onReplicationAssumed(TxnId id, long token) {
+        checker.checkReplication(loop, id, token);
     }
 
     @Override

@@ -47,14 +47,14 @@ class ProtocolCheckerTest {
     void rejectsSecondDecision() {
         commit(FIRST, 10, Dependencies.NONE);
         assertViolation(Invariant.AGREEMENT, () -> commit(FIRST, 11, Dependencies.NONE));
-        assertViolation(Invariant.AGREEMENT, () -> checker.checkInvalidation(FIRST));
-        checker.checkInvalidation(SECOND);
+        assertViolation(Invariant.AGREEMENT, () -> checker.checkInvalidation(FIRST, new long[] {TOKEN}));
+        checker.checkInvalidation(SECOND, new long[] {TOKEN});
         assertViolation(Invariant.AGREEMENT, () -> commit(SECOND, 20, ON_FIRST));
     }
 
     @Test
     void acceptsOnlyADropAfterALostInvalidation() {
-        checker.checkInvalidation(FIRST);
+        checker.checkInvalidation(FIRST, new long[] {TOKEN});
         BitSet forcedRanges = new BitSet();
         forcedRanges.set(RANGES.getRange(TOKEN));
         checker.acceptLoss(new Loss(2, 15, NodeSet.of(1, 2), forcedRanges));
@@ -69,7 +69,7 @@ class ProtocolCheckerTest {
         BitSet forcedRanges = new BitSet();
         forcedRanges.set(RANGES.getRange(TOKEN));
         checker.acceptLoss(new Loss(2, 15, NodeSet.of(1, 2), forcedRanges));
-        checker.checkInvalidation(FIRST);
+        checker.checkInvalidation(FIRST, new long[] {TOKEN});
 
         assertViolation(Invariant.AGREEMENT, () -> commit(FIRST, 10, Dependencies.NONE));
     }

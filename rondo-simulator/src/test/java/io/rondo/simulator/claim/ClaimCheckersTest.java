@@ -227,7 +227,8 @@ class ClaimCheckersTest {
         send(coordinator, new Accept(FIRST, TOKENS, new Acceptance(Ballot.ZERO, Acceptance.INVALID), null));
         send(voter, createAccepted());
 
-        assertViolation(Invariant.QUORUMS, () -> claims.reportStep(claim -> claim.onInvalidation(coordinator, FIRST)));
+        assertViolation(
+                Invariant.QUORUMS, () -> claims.reportStep(claim -> claim.onInvalidation(coordinator, FIRST, TOKENS)));
     }
 
     @Test
