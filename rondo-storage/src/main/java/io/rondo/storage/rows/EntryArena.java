@@ -21,13 +21,20 @@ import org.jspecify.annotations.Nullable;
  */
 final class EntryArena implements AutoCloseable {
     static final int NO_ENTRY = 0;
+    static final int ENTRY_HEADER_BYTES = 20;
 
     private static final int LOW_CHILD = 0;
     private static final int HIGH_CHILD = 4;
     private static final int VALUE_OFFSET = 8;
     private static final int VALUE_LENGTH = 12;
     private static final int KEY_LENGTH = 16;
-    private static final int KEY = 20;
+    private static final int KEY = ENTRY_HEADER_BYTES;
+
+    /** That of a row with two numeric key columns, as an offset in its entry. */
+    private static final int USUAL_LAST_KEY_BYTE = KEY + 25;
+
+    private static final int CACHE_LINE_BYTES = 64;
+    private static final int MAX_PREFETCHED_VALUE_BYTES = 4 * CACHE_LINE_BYTES;
 
     /** The value length of a deleted key. */
     private static final int DELETED = -1;
@@ -111,6 +118,22 @@ final class EntryArena implements AutoCloseable {
                 return order != 0 ? order : length - key.length;
             }
         }
+    }
+
+    /** Loads the header and the start of the key of {@code entry}, which may be {@link #NO_ENTRY}. The caller must use the result. */
+    int prefetchKey(int entry) {
+        return bytes.get(entry) + bytes.get(Math.min(entry + USUAL_LAST_KEY_BYTE, usedBytes - 1));
+    }
+
+    /** The same for the start of its value. */
+    int prefetchValue(int entry) {
+        int valueOffset = bytes.getInt(entry + VALUE_OFFSET);
+        int length = Math.min(bytes.getInt(entry + VALUE_LENGTH), MAX_PREFETCHED_VALUE_BYTES);
+        return length <= 0
+                ? 0
+                : bytes.get(valueOffset + length / 3)
+                        + bytes.get(valueOffset + 2 * length / 3)
+                        + bytes.get(valueOffset + length - 1);
     }
 
     byte[] getKey(int entry) {

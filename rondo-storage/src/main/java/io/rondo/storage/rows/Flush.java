@@ -32,7 +32,8 @@ final class Flush implements AutoCloseable {
 
     private static final int SEEK_COST_BYTES = 4096;
 
-    private record Source(EntryCursor cursor, ByteBuffer keyView, ByteBuffer valueView) implements Comparable<Source> {
+    private record Source(EntryCursor cursor, TreePrefetcher prefetcher, ByteBuffer keyView, ByteBuffer valueView)
+            implements Comparable<Source> {
         /** No two loops have a token in common. */
         @Override
         public int compareTo(Source other) {
@@ -68,6 +69,7 @@ final class Flush implements AutoCloseable {
             if (cursor.advance()) {
                 sources.add(new Source(
                         cursor,
+                        frozen.buffer().createPrefetcher(),
                         cursor.getArena().createView(),
                         cursor.getArena().createView()));
             }
@@ -125,7 +127,8 @@ final class Flush implements AutoCloseable {
     }
 
     private long writeNextEntry() throws RocksDBException {
-        Source source = sources.remove();
+        Source source = sources.element();
+        long token = source.cursor().getToken();
         EntryArena entries = source.cursor().getArena();
         int entry = source.cursor().getEntry();
         long byteCount = entries.selectKey(entry, source.keyView()).remaining();
@@ -135,8 +138,11 @@ final class Flush implements AutoCloseable {
             byteCount += entries.selectValue(entry, source.valueView()).remaining();
             file.put(source.keyView(), source.valueView());
         }
-        if (source.cursor().advance()) {
-            sources.add(source);
+        if (!source.cursor().advance()) {
+            sources.remove();
+        } else if (source.cursor().getToken() != token) {
+            source.prefetcher().prefetchAfter(source.cursor().getToken());
+            sources.add(sources.remove());
         }
         return byteCount;
     }

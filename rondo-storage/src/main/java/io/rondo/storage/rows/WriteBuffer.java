@@ -54,6 +54,10 @@ final class WriteBuffer implements AutoCloseable {
         return new EntryCursor(entries, tokens, start, end, isReversed);
     }
 
+    TreePrefetcher createPrefetcher() {
+        return new TreePrefetcher(entries, tokens);
+    }
+
     boolean affectsKey(byte[] key) {
         return findEntry(entries.getRoot(Keys.getToken(key)), key) != NO_ENTRY
                 || deletedIntervals.findContaining(key) != null;
@@ -63,6 +67,10 @@ final class WriteBuffer implements AutoCloseable {
     boolean affectsInterval(byte[] start, byte[] end) {
         return deletedIntervals.intersects(start, end)
                 || createCursor(start, end, false).advance();
+    }
+
+    EntryArena getArena() {
+        return entries;
     }
 
     DeletedIntervals getDeletedIntervals() {

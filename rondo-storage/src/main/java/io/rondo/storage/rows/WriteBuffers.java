@@ -19,6 +19,9 @@ final class WriteBuffers implements AutoCloseable {
     private final AtomicLong lastSequence;
     private final AtomicLong activeBytes = new AtomicLong();
 
+    /** The last writes to {@link #active}. They enter it before it is read or frozen. */
+    private final QueuedWrites queuedWrites = new QueuedWrites();
+
     private WriteBuffer active;
     private WriteBuffer other;
     private long lastPosition;
@@ -54,14 +57,18 @@ final class WriteBuffers implements AutoCloseable {
     long addChange(long journalPosition, List<Write> writes) {
         for (int index = 0; index < writes.size(); index++) {
             Write write = writes.get(index);
-            active.apply(write);
-            if (write instanceof Write.DeleteInterval interval
-                    && Keys.getToken(interval.key()) != Keys.getToken(interval.end())) {
-                hasDroppedTokens = true;
+            if (write instanceof Write.DeleteInterval interval) {
+                queuedWrites.moveTo(active);
+                active.apply(interval);
+                if (Keys.getToken(interval.key()) != Keys.getToken(interval.end())) {
+                    hasDroppedTokens = true;
+                }
+            } else if (queuedWrites.add(write)) {
+                queuedWrites.moveTo(active);
             }
         }
         lastPosition = journalPosition;
-        activeBytes.setRelease(active.getSizeBytes());
+        activeBytes.setRelease(active.getSizeBytes() + queuedWrites.getSizeBytes());
         lastSequence.setRelease(lastSequence.getPlain() + 1);
         return lastSequence.getPlain();
     }
@@ -83,6 +90,7 @@ final class WriteBuffers implements AutoCloseable {
         if (!isOtherFree || activeBytes.getPlain() == 0) {
             return false;
         }
+        queuedWrites.moveTo(active);
         WriteBuffer buffer = active;
         active = other;
         other = buffer;
@@ -132,8 +140,9 @@ final class WriteBuffers implements AutoCloseable {
         return flushCount;
     }
 
-    /** The buffers, oldest first, that the database lacked when {@link #getFlushCount} was {@code earlierFlushCount}. */
+    /** The buffers, oldest first, that the database lacked when {@link #getFlushCount} was {@code earlierFlushCount}. They are valid until the next write. */
     List<WriteBuffer> listBuffersSince(long earlierFlushCount) {
+        queuedWrites.moveTo(active);
         return earlierFlushCount < freezeCount ? both : activeAlone;
     }
 
