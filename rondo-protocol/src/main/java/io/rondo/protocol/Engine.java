@@ -28,7 +28,9 @@ import io.rondo.protocol.message.Ping;
 import io.rondo.protocol.message.Pong;
 import io.rondo.protocol.message.PreAccept;
 import io.rondo.protocol.message.Probe;
+import io.rondo.protocol.message.ProbeReply;
 import io.rondo.protocol.message.Scrub;
+import io.rondo.protocol.message.Vote;
 import io.rondo.protocol.replica.RebootSurvey;
 import io.rondo.protocol.ring.Placement;
 import io.rondo.protocol.ring.RangeStatus;
@@ -121,8 +123,13 @@ public final class Engine implements Database {
             case Probe probe -> components.prefetcher.addToken(probe.firstToken(), false);
             case DelegatedRead read -> prefetch(read.probe());
             case PreAccept preAccept -> components.prefetcher.addToken(preAccept.tokens()[0], false);
-            case ApplyDelta delta -> components.prefetcher.addToken(delta.tokens()[0], true);
-            case Apply apply -> components.prefetcher.addToken(apply.part().token(), true);
+            case ApplyDelta delta -> components.prefetcher.addTokenWithRows(delta.tokens()[0], true);
+            case Apply apply ->
+                components.prefetcher.addTokenWithRows(apply.part().token(), true);
+            case Vote vote
+            when vote.votes().size() == 1 ->
+                components.prefetcher.addTokenWithRows(vote.votes().getFirst().token(), true);
+            case ProbeReply reply -> components.reader.prefetchToken(reply, components.prefetcher);
             default -> {}
         }
     }
@@ -202,7 +209,7 @@ public final class Engine implements Database {
             return;
         }
         components.maintenance.wake();
-        components.prefetcher.addToken(command.getTokens()[0], true);
+        components.prefetcher.addTokenWithRows(command.getTokens()[0], true);
         components.batcher.submit(command, deadlineMicros, callback);
     }
 

@@ -60,6 +60,9 @@ public interface RowStore extends PageSource {
         return false;
     }
 
+    /** A hint that the first {@code count} of {@code tokens} are about to be read or written. It changes no result. */
+    default void prefetchTokens(long[] tokens, int count) {}
+
     /** Says that another replica caches {@code token}. If its rows are late and are read here after all, they need no caching. */
     default void onReadDelegated(long token) {}
 

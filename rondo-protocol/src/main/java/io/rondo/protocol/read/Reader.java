@@ -32,6 +32,7 @@ import io.rondo.protocol.runtime.Outbox;
 import io.rondo.protocol.runtime.Retransmitter;
 import io.rondo.protocol.runtime.RoundTrips;
 import io.rondo.protocol.runtime.Scheduler;
+import io.rondo.protocol.state.CachePrefetcher;
 import io.rondo.protocol.state.RangeState;
 import io.rondo.protocol.state.ReplicaState;
 import io.rondo.protocol.txn.Dependencies;
@@ -205,6 +206,13 @@ public final class Reader {
             sendRefusal(sender, probe.readId());
         } else {
             outbox.send(sender, createProbeReply(range, probe));
+        }
+    }
+
+    /** Adds the token of the read that {@code reply} answers to {@code prefetcher}. */
+    public void prefetchToken(ProbeReply reply, CachePrefetcher prefetcher) {
+        if (reads.get(reply.readId()) instanceof LocalRead read) {
+            prefetcher.addTokenWithRows(read.probe.firstToken(), false);
         }
     }
 

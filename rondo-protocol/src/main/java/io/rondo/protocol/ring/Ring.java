@@ -99,6 +99,11 @@ public final class Ring {
         return epoch < expiryRulesEpoch;
     }
 
+    /** For the prefetcher: loads the table entries of {@code range}. */
+    public int loadEntries(int range) {
+        return placementEpochs[range] + (currentShards[range] == null ? 0 : 1);
+    }
+
     /** The shards of new transactions and reads. */
     public Shards getShards(int range) {
         Shards shards = currentShards[range];

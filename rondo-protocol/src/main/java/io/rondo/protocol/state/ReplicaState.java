@@ -111,7 +111,7 @@ public final class ReplicaState {
     }
 
     public CachePrefetcher createPrefetcher() {
-        return new CachePrefetcher(indexes);
+        return new CachePrefetcher(indexes, ring, rowStore);
     }
 
     // Queries

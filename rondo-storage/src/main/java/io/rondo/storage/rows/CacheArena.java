@@ -43,6 +43,9 @@ final class CacheArena implements AutoCloseable {
     /** A set fills one cache line. */
     private static final int SET_BYTES = 64;
 
+    /** The header and the directory of about 20 rows. */
+    private static final int PREFETCHED_BYTES = 6 * ALIGNMENT;
+
     private static final int RING_BYTES_PER_SET = 4096;
     /** A slot holds a block's address, in units of the alignment, above this many bits of its ID's hash. */
     private static final int TAG_BITS = 12;
@@ -60,6 +63,9 @@ final class CacheArena implements AutoCloseable {
     /** For each token bucket, the address below which its root blocks are invalid. */
     private final long[] validAddresses = new long[TokenBuckets.COUNT];
 
+    /** The highest of {@link #validAddresses}. It spares most lookups a miss of the processor's cache. */
+    private long maxValidAddress;
+
     private long oldestAddress;
     private long nextAddress;
 
@@ -72,6 +78,7 @@ final class CacheArena implements AutoCloseable {
     /** The address from which on no block that was cut off by {@link #setUnusedBytes} could become valid again. */
     private long growthAddress;
 
+    private long[] prefetchedOffsets = {};
     private long selectedSlotOffset;
     private long selectedAddress;
     private long selectedOffset;
@@ -112,7 +119,10 @@ final class CacheArena implements AutoCloseable {
                 continue;
             }
             long address = (slot >>> TAG_BITS) * ALIGNMENT;
-            if (address >= oldestAddress && (isChild || address >= validAddresses[TokenBuckets.getBucket(id)])) {
+            if (address >= oldestAddress
+                    && (isChild
+                            || address >= maxValidAddress
+                            || address >= validAddresses[TokenBuckets.getBucket(id)])) {
                 selectAddress(setOffset + i, address);
                 if (selectedOffset < ringOffset + usableBytes
                         && bytes.get(JAVA_LONG, selectedOffset) == id
@@ -122,6 +132,37 @@ final class CacheArena implements AutoCloseable {
             }
         }
         return false;
+    }
+
+    /**
+     * Loads the start of the root blocks of {@code count} tokens into the processor's cache, in passes whose loads overlap. The caller must
+     * use the result.
+     */
+    long prefetchRoots(long[] tokens, int count) {
+        long sum = 0;
+        for (int index = 0; index < count; index++) {
+            sum += bytes.get(JAVA_LONG, getSetOffset(HashCommon.mix(tokens[index])));
+        }
+        if (prefetchedOffsets.length < count) {
+            prefetchedOffsets = new long[count];
+        }
+        for (int index = 0; index < count; index++) {
+            long hash = HashCommon.mix(tokens[index]);
+            long setOffset = getSetOffset(hash);
+            long matchingSlot = 0;
+            for (int i = 0; i < SET_BYTES; i += Long.BYTES) {
+                long slot = bytes.get(JAVA_LONG, setOffset + i);
+                matchingSlot = Math.max(matchingSlot, slot & ((((slot ^ hash) & TAG_MASK) - 1) >> TAG_BITS));
+            }
+            prefetchedOffsets[index] = ringOffset + (matchingSlot >>> TAG_BITS) * ALIGNMENT % ringBytes;
+        }
+        for (int index = 0; index < count; index++) {
+            // No block starts in the last MAX_BLOCK_BYTES of the ring.
+            for (int offset = 0; offset < PREFETCHED_BYTES; offset += ALIGNMENT) {
+                sum += bytes.get(JAVA_LONG, prefetchedOffsets[index] + offset);
+            }
+        }
+        return sum;
     }
 
     private long getSetOffset(long hash) {
@@ -211,6 +252,7 @@ final class CacheArena implements AutoCloseable {
     void removeBlocks(long firstToken, long lastToken) {
         Arrays.fill(
                 validAddresses, TokenBuckets.getBucket(firstToken), TokenBuckets.getBucket(lastToken) + 1, nextAddress);
+        maxValidAddress = nextAddress;
     }
 
     int getBlockCapacity() {

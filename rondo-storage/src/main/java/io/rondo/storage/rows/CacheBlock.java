@@ -163,7 +163,7 @@ final class CacheBlock {
         return getKeyOffset(item + 1) - getKeyOffset(item);
     }
 
-    private int getValueLength(int item) {
+    int getValueLength(int item) {
         return getValueOffset(item + 1) - getValueOffset(item);
     }
 

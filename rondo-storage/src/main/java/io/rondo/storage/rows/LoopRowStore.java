@@ -266,6 +266,11 @@ public final class LoopRowStore implements RowStore {
     }
 
     @Override
+    public void prefetchTokens(long[] tokens, int count) {
+        cache.prefetchTokens(tokens, count);
+    }
+
+    @Override
     public void onReadDelegated(long token) {
         cache.markDelegated(token);
     }

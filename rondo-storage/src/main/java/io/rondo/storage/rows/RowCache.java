@@ -30,6 +30,7 @@ final class RowCache implements AutoCloseable {
 
     private final TokenCounts uncachedUses = new TokenCounts(RECENT_TOKEN_COUNT, BUSY_USE_COUNT);
     private final TokenCounts delegatedTokens = new TokenCounts(DELEGATED_TOKEN_COUNT, 1);
+    private final SharedValues sharedValues = new SharedValues();
     private final CacheArena arena;
     private final CachedToken cached;
 
@@ -37,6 +38,9 @@ final class RowCache implements AutoCloseable {
     private final CacheBlock block;
 
     private boolean isDataLarge;
+
+    @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the loads.
+    private long loadedSum;
 
     RowCache(long maxBytes, Executor backgroundExecutor) {
         arena = new CacheArena(maxBytes, backgroundExecutor);
@@ -66,7 +70,8 @@ final class RowCache implements AutoCloseable {
         if (!isKeyKnown(item, hasItem)) {
             return null;
         }
-        Page page = PageBuilder.createKeyPage(span, hasItem && block.hasRow(item) ? block.getValue(item) : null);
+        Page page = PageBuilder.createKeyPage(
+                span, hasItem && block.hasRow(item) ? sharedValues.getValue(key, block, item) : null);
         block.markUsed();
         return page;
     }
@@ -240,6 +245,11 @@ final class RowCache implements AutoCloseable {
         block.markLoadedWhole();
     }
 
+    /** See {@link io.rondo.protocol.host.RowStore#prefetchTokens}. */
+    void prefetchTokens(long[] tokens, int count) {
+        loadedSum = arena.prefetchRoots(tokens, count);
+    }
+
     /** Leaves part of the cache's memory to others. */
     void setUnusedBytes(long unusedBytes) {
         arena.setUnusedBytes(unusedBytes);
@@ -248,6 +258,7 @@ final class RowCache implements AutoCloseable {
 
     void removeTokens(long firstToken, long lastToken) {
         arena.removeBlocks(firstToken, lastToken);
+        sharedValues.clear();
         block.invalidateView();
     }
 
@@ -261,6 +272,7 @@ final class RowCache implements AutoCloseable {
                 removeTokens(token, Keys.getToken(interval.end()));
                 mayAddRows = true;
             } else {
+                sharedValues.apply(token, write);
                 mayAddRows |= !(cached.seekKey(write.key()) && applyToLoadedToken(write));
             }
         }

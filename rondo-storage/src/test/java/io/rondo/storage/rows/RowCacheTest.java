@@ -1,5 +1,6 @@
 package io.rondo.storage.rows;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rondo.protocol.row.Keys;
@@ -56,6 +57,46 @@ final class RowCacheTest {
                     read(cache, new Span(key, end, random.nextBoolean(), 1 + random.nextInt(30), Span.UNLIMITED));
                 }
             }
+        }
+    }
+
+    @Test
+    void sharedValueOfADerivedRowFollowsEveryChange() {
+        SplittableRandom random = new SplittableRandom(1);
+        long[] tokens = random.longs(300).toArray();
+        try (RowCache cache = new RowCache(CacheArena.MIN_BYTES, Runnable::run)) {
+            for (int step = 0; step < 30_000; step++) {
+                long token = tokens[random.nextInt(random.nextBoolean() ? 3 : tokens.length)];
+                byte[] key = Keys.allocate(token, 1 + random.nextInt(2));
+                key[Keys.TOKEN_LENGTH] = Keys.DERIVED_KIND;
+                byte[] value = new byte[random.nextBoolean() ? 100 : 2000];
+                random.nextBytes(value);
+                switch (random.nextInt(30)) {
+                    case 0, 1, 2, 3, 4 -> write(cache, new Write.Put(key, value));
+                    case 5 -> write(cache, new Write.Delete(key));
+                    case 6 -> write(cache, new Write.DeleteInterval(key, Keys.getTokenEnd(token)));
+                    case 7 -> {
+                        // As in the ingestion of a file.
+                        rows.put(key, value);
+                        cache.removeTokens(token, token);
+                    }
+                    case 8 -> cache.prefetchTokens(tokens, random.nextInt(tokens.length));
+                    default -> read(cache, Span.ofKey(key));
+                }
+            }
+        }
+    }
+
+    @Test
+    void readsOfALargeDerivedRowShareOneArray() {
+        byte[] key = Keys.allocate(7, 1);
+        key[Keys.TOKEN_LENGTH] = Keys.DERIVED_KIND;
+        rows.put(key, new byte[2000]);
+        Span span = Span.ofKey(key);
+        try (RowCache cache = new RowCache(1 << 20, Runnable::run)) {
+            read(cache, span);
+            assertThat(requireNonNull(cache.read(span)).rows().getFirst().value())
+                    .isSameAs(requireNonNull(cache.read(span)).rows().getFirst().value());
         }
     }
 
