@@ -79,17 +79,20 @@ class CrashVectorScenarioTest {
         scenario.crash(6);
         List<Runnable> duplicates = new ArrayList<>();
         scenario.getNetwork().addRule((packet, delivery) -> {
-            if (ofType(PreAccept.class).and(sentTo(1)).test(packet)) {
+            if (ofType(PreAccept.class).and(sentBy(7)).and(sentTo(1)).test(packet)) {
                 duplicates.add(delivery);
             }
             delivery.run();
         });
         scenario.block(sentBy(7).and(decisions()));
         Interception slowPath = scenario.block(ofType(Accept.class));
+        Interception proposals = scenario.block(ofType(PreAccept.class).and(sentTo(2, 3)));
         Operation write = scenario.append(7, TOKEN_A);
-        scenario.runUntil(slowPath::hasPackets);
+        scenario.runFor(MILLISECOND);
         scenario.getMachine(1).restoreDisk(Machine.CrashKind.POWER_LOSS);
         scenario.reboot(1);
+        proposals.release();
+        scenario.runUntil(slowPath::hasPackets);
         Interception votes = scenario.observe(ofType(Vote.class).and(sentBy(1)));
 
         duplicates.getFirst().run();
