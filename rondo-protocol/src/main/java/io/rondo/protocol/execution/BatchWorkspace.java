@@ -2,7 +2,6 @@ package io.rondo.protocol.execution;
 
 import static java.util.Objects.requireNonNull;
 
-import io.rondo.protocol.Limits;
 import io.rondo.protocol.api.Command;
 import io.rondo.protocol.api.Workspace;
 import io.rondo.protocol.ring.ClockGaps;
@@ -17,9 +16,8 @@ import io.rondo.protocol.txn.TokenRows;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
-import java.util.HashMap;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -39,28 +37,15 @@ final class BatchWorkspace implements Workspace {
             long writtenBytes,
             long stepCount) {}
 
-    /** Comparable, so that colliding keys degrade a hash table only to a tree. */
-    private record HashedKey(byte[] bytes) implements Comparable<HashedKey> {
-        @Override
-        public boolean equals(@Nullable Object other) {
-            return other instanceof HashedKey key && Arrays.equals(bytes, key.bytes);
-        }
+    private static final Comparator<Write> KEY_ORDER = (first, second) -> Keys.ORDER.compare(first.key(), second.key());
 
-        @Override
-        public int hashCode() {
-            return Arrays.hashCode(bytes);
-        }
-
-        @Override
-        public int compareTo(HashedKey other) {
-            return Keys.ORDER.compare(bytes, other.bytes);
-        }
-    }
+    /** Has all rows and writes, until a command needs their order. From then on it is null, and the trees have them. */
+    private @Nullable HashedRows hashedRows = new HashedRows();
 
     /** The input without the deleted intervals. It lacks those of {@link #keyWrites} that no scan has needed. */
-    private final NavigableMap<byte[], byte[]> rows = new TreeMap<>(Keys.ORDER);
+    private NavigableMap<byte[], byte[]> rows = Collections.emptyNavigableMap();
 
-    private final NavigableMap<byte[], Write> keyWrites = new TreeMap<>(Keys.ORDER);
+    private NavigableMap<byte[], Write> keyWrites = Collections.emptyNavigableMap();
     private final List<Write> intervalDeletes = new ArrayList<>(0);
 
     private final List<Change.Indexed> changes = new ArrayList<>(0);
@@ -80,9 +65,6 @@ final class BatchWorkspace implements Workspace {
     /** The rows of {@link #loadedKeys} before the transaction, except for some that it has replaced. */
     private NavigableMap<byte[], byte[]> storedRows = Collections.emptyNavigableMap();
 
-    /** All current rows of a batch over many tokens, until a command deletes an interval or reads on demand. It spares two searches of trees. */
-    private @Nullable Map<HashedKey, byte @Nullable []> valuesByKey;
-
     private List<Span> missingSpans = List.of();
     private @Nullable Checkpoint checkpoint;
 
@@ -94,20 +76,43 @@ final class BatchWorkspace implements Workspace {
 
     /** Replaces the input, which is as it was before the transaction. The writes so far stay in effect. */
     void setInput(List<TokenRows> newInputs, List<Command> commands) {
+        boolean isFirstInput = inputs.isEmpty();
         inputs = newInputs;
         inputCommands = commands;
-        discardRowsReadOnDemand();
-        valuesByKey = null;
-        if (newInputs.size() >= Limits.MIN_AMORTIZED_COMMANDS && keyWrites.isEmpty()) {
-            Map<HashedKey, byte @Nullable []> values = HashMap.newHashMap(commands.stream()
-                    .mapToInt(command -> command.getReads().size())
-                    .sum());
-            rows.forEach((key, value) -> values.put(new HashedKey(key), value));
-            valuesByKey = values;
+        if (isFirstInput && hashedRows != null && hashedRows.getWrites().isEmpty()) {
+            hashInputs(hashedRows);
+        } else {
+            discardRowsReadOnDemand();
+        }
+    }
+
+    private void hashInputs(HashedRows hashed) {
+        for (int inputIndex = 0; inputIndex < inputs.size(); inputIndex++) {
+            List<Row> inputRows = inputs.get(inputIndex).rows();
+            for (int index = 0; index < inputRows.size(); index++) {
+                hashed.putInput(inputRows.get(index).key(), inputRows.get(index).value());
+                if (hashed.hasLongChain()) {
+                    useTrees();
+                    return;
+                }
+            }
+        }
+    }
+
+    /** Moves the rows and writes from {@link #hashedRows}, if that has them, to the trees. */
+    private void useTrees() {
+        HashedRows hashed = hashedRows;
+        if (hashed != null) {
+            hashedRows = null;
+            rows = new TreeMap<>(Keys.ORDER);
+            keyWrites = new TreeMap<>(Keys.ORDER);
+            putInputs(rows);
+            hashed.getWrites().forEach(write -> keyWrites.put(write.key(), write));
         }
     }
 
     void discardRowsReadOnDemand() {
+        useTrees();
         loadedKeys = null;
         storedRows = Collections.emptyNavigableMap();
         rows.clear();
@@ -176,7 +181,7 @@ final class BatchWorkspace implements Workspace {
     private LoadedKeys startReadingOnDemand() {
         LoadedKeys loaded = new LoadedKeys();
         loadedKeys = loaded;
-        valuesByKey = null;
+        useTrees();
         storedRows = new TreeMap<>(Keys.ORDER);
         putInputs(storedRows);
         inputCommands.forEach(command -> command.getReads().forEach(span -> loaded.addRead(span, storedRows)));
@@ -195,20 +200,22 @@ final class BatchWorkspace implements Workspace {
 
     @Override
     public byte @Nullable [] get(byte[] key) {
-        if (valuesByKey != null) {
-            return valuesByKey.get(new HashedKey(key));
+        if (hashedRows != null && !hashedRows.hasLongChain()) {
+            return hashedRows.get(key);
         }
+        useTrees();
         Write write = keyWrites.get(key);
         return write == null ? rows.get(key) : write instanceof Write.Put put ? put.value() : null;
     }
 
     @Override
     public boolean isWritten(byte[] key) {
-        return keyWrites.containsKey(key);
+        return hashedRows != null ? hashedRows.isWritten(key) : keyWrites.containsKey(key);
     }
 
     @Override
     public Page scan(Span span) {
+        useTrees();
         span.selectFrom(keyWrites).values().forEach(write -> write.applyTo(rows));
         return span.readFrom(rows);
     }
@@ -216,7 +223,7 @@ final class BatchWorkspace implements Workspace {
     @Override
     public void write(Write write) {
         if (write instanceof Write.DeleteInterval interval) {
-            valuesByKey = null;
+            useTrees();
             interval.applyTo(rows);
             keyWrites.subMap(interval.key(), interval.end()).clear();
             intervalDeletes.add(interval);
@@ -227,10 +234,10 @@ final class BatchWorkspace implements Workspace {
             if (loadedKeys != null) {
                 write.applyTo(rows);
             }
-            if (valuesByKey != null) {
-                valuesByKey.put(new HashedKey(write.key()), write instanceof Write.Put put ? put.value() : null);
+            if (hashedRows != null && hashedRows.hasLongChain()) {
+                useTrees();
             }
-            Write replaced = keyWrites.put(write.key(), write);
+            Write replaced = hashedRows != null ? hashedRows.putWrite(write) : keyWrites.put(write.key(), write);
             writtenBytes += write.getValueBytes() - (replaced == null ? 0 : replaced.getValueBytes());
         }
     }
@@ -258,7 +265,7 @@ final class BatchWorkspace implements Workspace {
     }
 
     int countKeyWrites() {
-        return keyWrites.size();
+        return hashedRows != null ? hashedRows.getWrites().size() : keyWrites.size();
     }
 
     long getStepCount() {
@@ -288,10 +295,35 @@ final class BatchWorkspace implements Workspace {
 
     /** Writes that, in this order, have the effect of all that were made. */
     List<Write> getWrites() {
+        if (hashedRows != null) {
+            return sortWrites(new ArrayList<>(hashedRows.getWrites()));
+        }
         List<Write> writes = new ArrayList<>(intervalDeletes.size() + keyWrites.size());
         writes.addAll(intervalDeletes);
         for (Write write : keyWrites.values()) {
             writes.add(write);
+        }
+        return writes;
+    }
+
+    /** {@link #getWrites}, divided among the ascending {@code tokens}. */
+    List<List<Write>> listWritesByToken(long[] tokens) {
+        List<List<Write>> writesByToken = Program.createLists(tokens.length);
+        for (Write write : hashedRows != null ? hashedRows.getWrites() : getWrites()) {
+            writesByToken
+                    .get(Arrays.binarySearch(tokens, Keys.getToken(write.key())))
+                    .add(write);
+        }
+        if (hashedRows != null) {
+            writesByToken.forEach(BatchWorkspace::sortWrites);
+        }
+        return writesByToken;
+    }
+
+    private static List<Write> sortWrites(List<Write> writes) {
+        // Most transactions write a row and then its history, for which the set-up of a sort costs more than its work.
+        if (writes.size() > 2 || (writes.size() == 2 && KEY_ORDER.compare(writes.getFirst(), writes.getLast()) > 0)) {
+            writes.sort(KEY_ORDER);
         }
         return writes;
     }

@@ -194,12 +194,7 @@ final class Evaluation {
                             tokens[0], inputs.getFirst(), workspace.getWrites(), workspace.getChanges(), deltaBuffer),
                     deltaBuffer);
         }
-        List<List<Write>> writesByToken = Program.createLists(tokens.length);
-        for (Write write : workspace.getWrites()) {
-            writesByToken
-                    .get(Arrays.binarySearch(tokens, Keys.getToken(write.key())))
-                    .add(write);
-        }
+        List<List<Write>> writesByToken = workspace.listWritesByToken(tokens);
         Map<Long, List<Change.Indexed>> changesByToken = workspace.getChanges().isEmpty()
                 ? Map.of()
                 : workspace.getChanges().stream()
