@@ -90,16 +90,7 @@ final class WriteBuffer implements AutoCloseable {
 
     private void putEntry(byte[] key, byte @Nullable [] value) {
         long token = Keys.getToken(key);
-        int root = entries.getRoot(token);
-        int entry = findEntry(root, key);
-        if (entry != NO_ENTRY) {
-            entries.setValue(entry, value);
-            return;
-        }
-        if (!hasToken(root, token)) {
-            tokens.add(token);
-        }
-        entries.setRoot(token, insertEntry(root, entries.createEntry(key, value), key));
+        entries.setRoot(token, putIntoTree(entries.getRoot(token), key, value, false));
     }
 
     private int findEntry(int root, byte[] key) {
@@ -111,21 +102,29 @@ final class WriteBuffer implements AutoCloseable {
         return entry;
     }
 
-    private boolean hasToken(int root, long token) {
-        int entry = root;
-        while (entry != NO_ENTRY && entries.getToken(entry) != token) {
-            entry = entries.getChild(entry, entries.getToken(entry) < token);
-        }
-        return entry != NO_ENTRY;
-    }
-
-    /** Adds {@code entry}, which has {@code key}, to a tree and returns its new root. */
-    private int insertEntry(int root, int entry, byte[] key) {
+    /**
+     * Adds or overwrites the entry of {@code key} in a tree, and returns its new root.
+     *
+     * @param hasToken whether an ancestor has the token of {@code key}. The path to a new entry passes both of its neighbours.
+     */
+    private int putIntoTree(int root, byte[] key, byte @Nullable [] value, boolean hasToken) {
         if (root == NO_ENTRY) {
-            return entry;
+            if (!hasToken) {
+                tokens.add(Keys.getToken(key));
+            }
+            return entries.createEntry(key, value);
         }
-        boolean isHigh = entries.compareKey(root, key) < 0;
-        int child = insertEntry(entries.getChild(root, isHigh), entry, key);
+        int order = entries.compareKey(root, key);
+        if (order == 0) {
+            entries.setValue(root, value);
+            return root;
+        }
+        boolean isHigh = order < 0;
+        int oldChild = entries.getChild(root, isHigh);
+        int child = putIntoTree(oldChild, key, value, hasToken || entries.getToken(root) == Keys.getToken(key));
+        if (child == oldChild) {
+            return root;
+        }
         if (getPriority(child) < getPriority(root)) {
             entries.setChild(root, isHigh, child);
             return root;
