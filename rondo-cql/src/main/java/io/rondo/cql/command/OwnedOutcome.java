@@ -99,10 +99,15 @@ record OwnedOutcome(@Nullable Owner owner, Outcome outcome) {
     void appendTo(Workspace workspace, List<byte[]> keys) {
         byte[] newRow = keys.isEmpty() ? new byte[0] : encodeRow(List.of(this));
         for (byte[] key : keys) {
-            List<OwnedOutcome> entries = new ArrayList<>(readRow(workspace, key));
-            entries.add(entries.isEmpty() ? this : fitIntoRow(entries, newRow.length));
-            workspace.write(new Write.Put(key, entries.size() == 1 ? newRow : encodeRow(entries)));
+            List<OwnedOutcome> entries = readRow(workspace, key);
+            workspace.write(new Write.Put(key, entries.isEmpty() ? newRow : encodeAfter(entries, newRow.length)));
         }
+    }
+
+    private byte[] encodeAfter(List<OwnedOutcome> earlierEntries, int entryBytes) {
+        List<OwnedOutcome> entries = new ArrayList<>(earlierEntries);
+        entries.add(fitIntoRow(earlierEntries, entryBytes));
+        return encodeRow(entries);
     }
 
     private OwnedOutcome fitIntoRow(List<OwnedOutcome> entries, int entryBytes) {

@@ -235,7 +235,10 @@ public record RequestGuard(
     }
 
     private void storeOutcome(Workspace workspace, long[] tokens, Outcome outcome) {
-        List<byte[]> keys = Arrays.stream(tokens).mapToObj(id::getOutcomeKey).toList();
+        List<byte[]> keys = new ArrayList<>(tokens.length);
+        for (long token : tokens) {
+            keys.add(id.getOutcomeKey(token));
+        }
         OwnedOutcome entry = OwnedOutcome.create(requester, outcome);
         entry.appendTo(workspace, keys.subList(0, 1));
         Requester.Owner owner = entry.owner();

@@ -168,9 +168,13 @@ public final class WriteCommand implements Command {
 
     @Override
     public boolean startsTtl() {
-        return program.mutations().stream()
-                .anyMatch(mutation -> mutation instanceof Mutation.Update update
-                        && (update.ttlSeconds() > 0 || update.computedTtl() != null));
+        for (int index = 0; index < program.mutations().size(); index++) {
+            if (program.mutations().get(index) instanceof Mutation.Update update
+                    && (update.ttlSeconds() > 0 || update.computedTtl() != null)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     @Override

@@ -103,9 +103,19 @@ public record WriteProgram(
     }
 
     void write(ByteWriter writer) {
-        writer.writeList(rows, (output, row) -> row.write(output))
-                .writeList(checks, (output, check) -> check.write(output))
-                .writeList(mutations, (output, mutation) -> mutation.write(output));
+        // Every write passes here, and ByteWriter.writeList would make three virtual calls for each element.
+        writer.writeVarint(rows.size());
+        for (int index = 0; index < rows.size(); index++) {
+            rows.get(index).write(writer);
+        }
+        writer.writeVarint(checks.size());
+        for (int index = 0; index < checks.size(); index++) {
+            checks.get(index).write(writer);
+        }
+        writer.writeVarint(mutations.size());
+        for (int index = 0; index < mutations.size(); index++) {
+            mutations.get(index).write(writer);
+        }
         Commands.writeIds(returnedColumnIds, writer);
         selection.write(writer.writeByte((alwaysReturnsRows ? ALWAYS_RETURNS_ROWS : 0)
                 | (resultContext == null ? 0 : HAS_RESULT_CONTEXT)
