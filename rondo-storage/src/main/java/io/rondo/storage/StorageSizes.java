@@ -12,7 +12,7 @@ final class StorageSizes {
     private static final int UNFLUSHED_JOURNAL_FLUSHES = 4;
 
     /** Bounds what a loop replays after a crash, besides the records since the last checkpoints. */
-    private static final long MAX_UNFLUSHED_JOURNAL_BYTES_PER_LOOP = 64 * MIB;
+    private static final long MAX_UNFLUSHED_JOURNAL_BYTES_PER_LOOP = 128 * MIB;
 
     /** The journal's bound would flush a larger buffer before it is full. */
     private static final long MAX_WRITE_BUFFER_BYTES = 48 * MIB;
