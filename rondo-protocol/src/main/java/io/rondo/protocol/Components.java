@@ -163,7 +163,7 @@ final class Components {
         diskSpaceGuard = new DiskSpaceGuard(
                 self, settings, scheduler, failureDetector, healthReports, outbox, rowStore, journal);
         responseQueries = new ResponseQueries(host.incarnation(), ring, scheduler, failureDetector, roundTrips, outbox);
-        relay = new DecisionRelay(self, ring, healthReports, outbox, observer);
+        relay = new DecisionRelay(self, ring, healthReports, failureDetector, outbox, observer);
         Retransmitter retransmitter = new Retransmitter(settings, scheduler, flowControl, outbox, observer);
         StreamingBudget streamingBudget = host.streamingBudget();
 
@@ -217,7 +217,8 @@ final class Components {
         decisions = new DecisionSource(ring, throttle, outbox, state);
         replicator = new OutcomeReplicator(
                 self, settings, ring, scheduler, roundTrips, retransmitter, throttle, outbox, observer);
-        TakeoverPolicy takeover = new TakeoverPolicy(self, settings, ring, scheduler, failureDetector, roundTrips);
+        TakeoverPolicy takeover = new TakeoverPolicy(
+                self, settings, ring, scheduler, failureDetector, roundTrips, flowControl, outbox, observer, state);
         Recoverer recoverer = new Recoverer(
                 self,
                 settings,
@@ -251,7 +252,8 @@ final class Components {
         waits = new DependencyWaits(settings, ring, scheduler, roundTrips, retransmitter, state, frontierFetcher);
         partSource = new PartSource(ring, throttle, outbox, observer, state, waits, resolver);
         StallDetector stalls = new StallDetector(settings, ring, scheduler, roundTrips, state, waits);
-        voteDeferral = new VoteDeferral(settings.limits(), ring, scheduler, observer, state, waits, stalls);
+        voteDeferral =
+                new VoteDeferral(settings.limits(), ring, scheduler, failureDetector, observer, state, waits, stalls);
         memoryGuard = new MemoryGuard(self, settings, ring, scheduler, journal, rowStore, diskSpaceGuard, state);
         capacity = new Capacity(
                 settings.limits(),

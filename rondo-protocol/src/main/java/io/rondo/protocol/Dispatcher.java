@@ -45,6 +45,8 @@ import io.rondo.protocol.message.Probe;
 import io.rondo.protocol.message.ProbeReply;
 import io.rondo.protocol.message.Progress;
 import io.rondo.protocol.message.Promise;
+import io.rondo.protocol.message.ProposalQuery;
+import io.rondo.protocol.message.ProposalReport;
 import io.rondo.protocol.message.ReadCommandRows;
 import io.rondo.protocol.message.ReadEarly;
 import io.rondo.protocol.message.ReadRefusal;
@@ -114,6 +116,7 @@ final class Dispatcher {
             case ForwardedRead forwarded -> components.reader.onForwardedRead(sender, forwarded);
             case ForwardedCommands commands -> components.forwardedCommands.onCommands(sender, commands);
             case Fetch fetch -> onFetch(sender, fetch);
+            case ProposalQuery query -> components.coordinator.onQuery(sender, query);
             case ResponseQuery query -> components.responseQueries.onQuery(sender, query);
             case Ping ping -> {
                 components.credits.startMeasurement();
@@ -234,6 +237,10 @@ final class Dispatcher {
             }
             case AnchorFinished reply -> components.resolver.onAnchorFinished(reply);
             case NoOutcome reply -> components.outcomeSearch.onNoOutcome(sender, reply);
+            case ProposalReport report -> {
+                components.resolver.onReport(report);
+                components.voteDeferral.onReport(report.query());
+            }
             case Promise promise -> components.resolver.onPromise(sender, promise);
             case Refusal refusal -> onRefusal(sender, refusal);
             case ForwardedResult result -> components.reader.onForwardedResult(result);

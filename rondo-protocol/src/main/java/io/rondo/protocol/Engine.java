@@ -151,8 +151,8 @@ public final class Engine implements Database {
             if (components.peers.onReply(senderNodeId, reply)) {
                 components.admission.pollSoon();
             }
-        } else if (message instanceof Message.Request) {
-            components.credits.countRequest(senderNodeId);
+        } else if (message instanceof Message.Request request) {
+            components.credits.countRequest(senderNodeId, request.getCreditCount());
         }
         if (!(message instanceof Ping
                 || message instanceof Pong

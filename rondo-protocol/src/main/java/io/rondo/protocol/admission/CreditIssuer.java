@@ -48,11 +48,12 @@ public final class CreditIssuer {
         this.intervalStartMicros = scheduler.getNowMicros();
     }
 
-    public void countRequest(int nodeId) {
+    public void countRequest(int nodeId, int creditCount) {
         if (nodeId >= requestCountsByNode.length) {
             requestCountsByNode = Arrays.copyOf(requestCountsByNode, nodeId + 1);
         }
-        maxRequestCount = Math.max(maxRequestCount, ++requestCountsByNode[nodeId]);
+        requestCountsByNode[nodeId] += creditCount;
+        maxRequestCount = Math.max(maxRequestCount, requestCountsByNode[nodeId]);
         totalRequestCount = Math.min(WARM_REQUEST_COUNT, totalRequestCount + 1);
     }
 

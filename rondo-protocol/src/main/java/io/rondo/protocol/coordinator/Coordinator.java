@@ -11,6 +11,9 @@ import io.rondo.protocol.message.Commit;
 import io.rondo.protocol.message.Invalidate;
 import io.rondo.protocol.message.Message;
 import io.rondo.protocol.message.Outcome;
+import io.rondo.protocol.message.ProposalQuery;
+import io.rondo.protocol.message.ProposalReport;
+import io.rondo.protocol.message.ProposalStatus;
 import io.rondo.protocol.message.Refusal;
 import io.rondo.protocol.message.Vote;
 import io.rondo.protocol.recovery.Resolver;
@@ -132,6 +135,16 @@ public final class Coordinator {
     void remove(TxnId id) {
         proposals.remove(id);
         executor.cancel(id);
+    }
+
+    /** Answers after the syncs that proposals wait for, so a frozen disk confirms nothing. */
+    public void onQuery(Address sender, ProposalQuery query) {
+        outbox.runAfterPendingSync(() -> {
+            Proposal proposal = proposals.get(query.id());
+            ProposalStatus status = proposal == null ? ProposalStatus.ENDED : proposal.getStatus();
+            boolean isReplicating = status == ProposalStatus.ENDED && executor.continueReplication(query.id());
+            outbox.send(sender, new ProposalReport(query, isReplicating ? ProposalStatus.REPLICATING : status));
+        });
     }
 
     public void onVote(Address sender, Vote vote) {

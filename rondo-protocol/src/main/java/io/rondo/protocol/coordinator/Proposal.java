@@ -12,6 +12,7 @@ import io.rondo.protocol.message.Commit;
 import io.rondo.protocol.message.Invalidate;
 import io.rondo.protocol.message.Message;
 import io.rondo.protocol.message.PreAccept;
+import io.rondo.protocol.message.ProposalStatus;
 import io.rondo.protocol.message.Refusal;
 import io.rondo.protocol.message.StoreOutcome;
 import io.rondo.protocol.message.Vote;
@@ -53,6 +54,8 @@ final class Proposal {
     private boolean hasSeenNoRecord;
     private boolean hasSeenStaleSchema;
     private boolean isChoiceScheduled;
+    private boolean isCommitAnnounced;
+    private boolean isReadBlocked;
 
     Proposal(Coordinator coordinator, Definition definition, List<Request> batch, ProposalListener listener) {
         this.coordinator = coordinator;
@@ -100,6 +103,8 @@ final class Proposal {
         if (phase == ProposalPhase.ORDERED && refusal.reason() instanceof Refusal.Blocked) {
             coordinator.capacity.recordRefusal(refusal);
             abandon();
+        } else if (phase == ProposalPhase.DECIDED && refusal.reason() instanceof Refusal.Blocked) {
+            isReadBlocked |= coordinator.executor.isExecuting(id);
         } else if (phase == ProposalPhase.PROPOSING_OUTCOME && refusal.ballot().isZero()) {
             return;
         }
@@ -151,6 +156,15 @@ final class Proposal {
         if (acceptRound != null) {
             acceptRound.discardReplies(nodeId);
         }
+    }
+
+    ProposalStatus getStatus() {
+        if (phase == ProposalPhase.DECIDED && !coordinator.executor.isExecuting(id)) {
+            return ProposalStatus.ENDED;
+        } else if (isReadBlocked || !votes.holdsOnEveryToken(this::hasLiveMajority)) {
+            return ProposalStatus.BLOCKED;
+        }
+        return isCommitAnnounced || phase == ProposalPhase.DECIDED ? ProposalStatus.ANNOUNCED : ProposalStatus.WORKING;
     }
 
     private IntSet getMissingVoters() {
@@ -344,6 +358,7 @@ final class Proposal {
     /** If the execution has already finished, its outcome carries the decision. */
     private void announceIfExecuting(Commit commit) {
         if (coordinator.executor.isExecuting(id)) {
+            isCommitAnnounced = true;
             coordinator.outbox.broadcast(commit);
         }
     }
@@ -358,6 +373,9 @@ final class Proposal {
             return;
         }
         results.expireRequestsIfDue();
+        if (phase == ProposalPhase.VOTING && results.hasTimedOut() && shards.length > 1) {
+            abandon(); // Its commit would delay other requests on all its tokens.
+        }
         if (results.isAwaitingDurability()) {
             continueDurabilityWait();
             return;

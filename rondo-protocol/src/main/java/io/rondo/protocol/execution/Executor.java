@@ -5,6 +5,7 @@ import io.rondo.protocol.api.Command;
 import io.rondo.protocol.api.CommandDecoder;
 import io.rondo.protocol.bytes.ByteWriter;
 import io.rondo.protocol.execution.Execution.Role;
+import io.rondo.protocol.host.Event;
 import io.rondo.protocol.host.Observer;
 import io.rondo.protocol.message.Commit;
 import io.rondo.protocol.message.Refusal;
@@ -116,6 +117,11 @@ public final class Executor {
         replicator.resend(id);
     }
 
+    /** See {@link OutcomeReplicator#continueReplication}. */
+    public boolean continueReplication(TxnId id) {
+        return replicator.continueReplication(id);
+    }
+
     public void onCommit(Commit commit) {
         if (commit.definition().hasAnchor()) {
             return;
@@ -137,6 +143,7 @@ public final class Executor {
     public void execute(Commit commit) {
         Execution execution = executions.get(commit.id());
         if (execution == null) {
+            observer.countEvent(Event.SUBSTITUTE_STARTED);
             execute(commit, Role.SUBSTITUTE);
         } else if (execution.getRole() == Role.SUBSTITUTE || execution.getRole() == Role.DROPPER) {
             execution.requestMissingRows();

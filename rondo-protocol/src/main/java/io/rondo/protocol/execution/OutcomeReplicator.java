@@ -87,6 +87,15 @@ public final class OutcomeReplicator {
         }
     }
 
+    /** Repeats the outcome of {@code id} where that is due, and returns whether this engine is replicating it. */
+    boolean continueReplication(TxnId id) {
+        Replication replication = replications.get(id);
+        if (replication != null) {
+            replication.resendIfDue();
+        }
+        return replication != null;
+    }
+
     /** Ends a replication that another engine has finished. */
     public void onOutcome(Outcome outcome) {
         Replication replication =

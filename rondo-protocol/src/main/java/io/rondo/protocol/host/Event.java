@@ -81,6 +81,10 @@ public enum Event {
     /** A request timed out but was not repeated, because it may still be queued at its receiver. */
     RETRANSMISSION_DEFERRED,
     FETCH_SENT,
+    /** A replica that waits for a transaction asked its coordinator whether it still drives it. */
+    PROPOSAL_QUERIED,
+    /** A replica began to execute a transaction in place of its coordinator. */
+    SUBSTITUTE_STARTED,
     READ_LOCAL,
     READ_FORWARDED,
     /** The token's home replica has answered a read in place of this one. */

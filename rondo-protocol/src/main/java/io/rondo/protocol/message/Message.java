@@ -14,7 +14,7 @@ public sealed interface Message permits Message.ForTokens, Message.ForRange, Mes
 
     /** Goes to each event loop that owns one of the tokens. */
     sealed interface ForTokens extends Message
-            permits ForTransaction, DelegatedRead, Fetch, ForwardedCommands, ForwardedRead, Probe {
+            permits ForTransaction, DelegatedRead, Fetch, ForwardedCommands, ForwardedRead, Probe, ProposalQuery {
         long[] tokens();
 
         /** The tokens whose replicas handle this message. */
@@ -74,7 +74,12 @@ public sealed interface Message permits Message.ForTokens, Message.ForRange, Mes
     }
 
     /** Expects a prompt reply, so that silence makes the sender suspect the receiver. */
-    interface Request {}
+    interface Request {
+        /** The share of the receiver's credit that the request takes. Each response returns 1. */
+        default int getCreditCount() {
+            return 1;
+        }
+    }
 
     /** Goes to the event loop that asked, and shows it that the peer is alive. */
     sealed interface Reply extends Message
@@ -98,6 +103,7 @@ public sealed interface Message permits Message.ForTokens, Message.ForRange, Mes
                     Pong,
                     ProbeReply,
                     Promise,
+                    ProposalReport,
                     ReadRefusal,
                     Refusal,
                     RepairRefusal,

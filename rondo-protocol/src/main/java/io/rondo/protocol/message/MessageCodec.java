@@ -79,7 +79,9 @@ public final class MessageCodec {
             new Type(StoreParts.class, StoreParts::readFrom),
             new Type(OutcomeDecided.class, OutcomeDecided::readFrom),
             new Type(PartQuery.class, PartQuery::readFrom),
-            new Type(AnchorFinished.class, AnchorFinished::readFrom));
+            new Type(AnchorFinished.class, AnchorFinished::readFrom),
+            new Type(ProposalQuery.class, ProposalQuery::readFrom),
+            new Type(ProposalReport.class, ProposalReport::readFrom));
 
     private static final ClassValue<Integer> TYPE_INDEXES = new ClassValue<>() {
         @Override

@@ -24,6 +24,12 @@ public record PreAccept(Definition definition, long[] readerNodeIds, long schema
         return definition.tokens();
     }
 
+    /** A transaction over several tokens also reserves a credit for its {@link StoreOutcome}, since its vote is less than half of its cost. */
+    @Override
+    public int getCreditCount() {
+        return tokens().length > 1 ? 2 : 1;
+    }
+
     @Override
     public PreAccept select(int[] indexes) {
         return new PreAccept(definition.select(indexes), new long[0], schemaVersion);

@@ -65,6 +65,11 @@ public final class FrontierFetcher implements DependencyWaits.Unblocker {
     }
 
     @Override
+    public DependencyWaits.Verdict getVerdict(TxnId id, long token) {
+        return resolver.getVerdict(id, token);
+    }
+
+    @Override
     public void fetchThrough(RangeState range, long token, Timestamp frontier) {
         if (frontier.isBound()) {
             watermarks.adopt(range, Bound.of(0, Map.of(token, frontier.micros())));
@@ -80,7 +85,7 @@ public final class FrontierFetcher implements DependencyWaits.Unblocker {
         Shards shards = ring.getBarrierShards(range.getIndex());
         scheduler.schedule(
                 roundTrips.getTimeoutMicros(shards) / 2, () -> recentlyFetchedFrontiers.remove(token, frontier));
-        resolver.sendFetch(shards, new Fetch(token, List.of(), state.getFrontier(range, token), frontier));
+
         // The peers that applied the missing transactions may have crashed before anything was synced.
         List<TxnId> candidates = new ArrayList<>();
         TokenState tokenState = state.findToken(token);
@@ -92,6 +97,10 @@ public final class FrontierFetcher implements DependencyWaits.Unblocker {
             }
         }
         candidates.forEach(id -> resolveTransaction(id, token));
+        // The outcome of a known transaction at the frontier comes from its coordinator, and names its predecessor.
+        if (candidates.stream().filter(frontier::belongsTo).allMatch(id -> resolver.needsFetch(id, token))) {
+            resolver.sendFetch(shards, new Fetch(token, List.of(), state.getFrontier(range, token), frontier));
+        }
     }
 
     /**

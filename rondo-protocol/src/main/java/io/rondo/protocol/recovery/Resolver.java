@@ -14,8 +14,10 @@ import io.rondo.protocol.message.Outcome;
 import io.rondo.protocol.message.OutcomeReplicated;
 import io.rondo.protocol.message.PartQuery;
 import io.rondo.protocol.message.Promise;
+import io.rondo.protocol.message.ProposalReport;
 import io.rondo.protocol.message.Refusal;
 import io.rondo.protocol.message.StoreOutcome;
+import io.rondo.protocol.replica.DependencyWaits;
 import io.rondo.protocol.ring.NodeSet;
 import io.rondo.protocol.ring.Ring;
 import io.rondo.protocol.ring.Shards;
@@ -44,19 +46,17 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Unblocks waiters. It first asks the replicas for a decision, which disturbs nobody. It recovers or executes the transaction
- * once the {@link TakeoverPolicy} allows. It acts only when called, so
- * a transaction that nobody waits for costs nothing.
+ * Unblocks waiters. It first asks the coordinator. Unless that confirms its work, it asks the replicas for a decision, and recovers or
+ * executes the transaction once the {@link TakeoverPolicy} allows. It acts only when called, so a transaction that nobody waits for costs nothing.
  *
  * <p>Its traffic is bounded whatever the backlog: requests pass through an {@link AttemptWindow}, and of the committed
  * transactions on a token only the lowest is executed, whose outcome then starts the next.
  */
 public final class Resolver {
-    private static final int ATTEMPTS_BEFORE_SUBSTITUTING = 2;
 
     private final class Resolution {
         final TxnId id;
-        final long startMicros = scheduler.getNowMicros();
+        final TakeoverPolicy.Inquiry inquiry;
         final AttemptWindow.Task task;
         final Recoverer.Ballots ballots;
 
@@ -67,10 +67,10 @@ public final class Resolver {
         long token;
 
         long lastCallMicros;
-        long lastBallotMicros = startMicros;
+        long lastBallotMicros = scheduler.getNowMicros();
         long nextFetchMicros;
         int fetchCount;
-        int executableCount;
+        int queryCount;
         boolean isCoordinatorWaiting;
         boolean isCommitted;
         boolean hasWholeOutcome;
@@ -80,6 +80,7 @@ public final class Resolver {
         Resolution(TxnId id, long token) {
             this.id = id;
             this.token = token;
+            this.inquiry = takeover.createInquiry(id, token);
             this.ballots = recoverer.createBallots(id, token);
             // Each replica starts a backlog with other tokens, or all would compete for the same transactions.
             NodeSet voters = getShards().voters();
@@ -90,6 +91,10 @@ public final class Resolver {
 
         Shards getShards() {
             return ring.getShards(ring.getRange(token));
+        }
+
+        boolean needsFetch() {
+            return isCoordinatorWaiting || inquiry.needsFetch();
         }
     }
 
@@ -188,6 +193,32 @@ public final class Resolver {
         resolveOwn(definition, false);
     }
 
+    public void onReport(ProposalReport report) {
+        Resolution resolution =
+                findResolution(report.query().id(), report.query().token());
+        if (resolution != null) {
+            resolution.inquiry.onReport(report.status());
+            requestIfDue(resolution);
+        }
+    }
+
+    boolean needsFetch(TxnId id, long token) {
+        Resolution resolution = findResolution(id, token);
+        return resolution == null || resolution.needsFetch();
+    }
+
+    DependencyWaits.Verdict getVerdict(TxnId id, long token) {
+        Resolution resolution = findResolution(id, token);
+        if (resolution == null) {
+            return takeover.isCoordinatorLost(id, token)
+                    ? DependencyWaits.Verdict.STUCK
+                    : DependencyWaits.Verdict.UNKNOWN;
+        } else if (resolution.inquiry.isBlocked() || resolution.inquiry.isTakeoverDue()) {
+            return DependencyWaits.Verdict.STUCK;
+        }
+        return resolution.inquiry.isConfirmed() ? DependencyWaits.Verdict.PROGRESSING : DependencyWaits.Verdict.UNKNOWN;
+    }
+
     public void onPromise(Address sender, Promise promise) {
         Resolution resolution =
                 findResolution(promise.id(), promise.tokens().getFirst().token());
@@ -268,7 +299,7 @@ public final class Resolver {
             TokenEntry lowest = tokenState == null ? null : tokenState.findLowestCommitted();
             if (lowest != null
                     && lowest.getOutcome() == null
-                    && !takeover.isCoordinatorExecuting(lowest.getTxn().getId(), token)
+                    && takeover.isCoordinatorLost(lowest.getTxn().getId(), token)
                     && isAwaited(lowest.getTokenState())
                     && Chains.findBlockers(state, lowest.getTxn().getId(), token)
                             .isEmpty()) {
@@ -299,8 +330,8 @@ public final class Resolver {
             resolution = new Resolution(id, token);
             resolutions.put(TxnRef.createStateKey(id, token), resolution);
             scheduleExpiry(resolution);
-            failureDetector.probeNode(id.getNodeId());
         }
+        failureDetector.probeNode(id.getNodeId());
         resolution.token = token;
         resolution.lastCallMicros = scheduler.getNowMicros();
         return resolution;
@@ -317,44 +348,38 @@ public final class Resolver {
             return;
         }
         List<TxnRef> blockers = Chains.findBlockers(state, resolution.id, resolution.token);
-        if (blockers.isEmpty()) {
-            resolution.task.request();
+        if (!blockers.isEmpty()) {
+            postponeFetch(resolution, resolution.fetchCount++);
+            scheduler.defer(() -> blockers.forEach(ref -> resolveTransaction(ref.id(), ref.token())));
             return;
         }
-        postponeFetch(resolution);
-        scheduler.defer(() -> blockers.forEach(ref -> resolveTransaction(ref.id(), ref.token())));
+        if (scheduler.getNowMicros() >= resolution.nextFetchMicros) {
+            resolution.inquiry.sendQuery();
+        }
+        if (resolution.needsFetch()) {
+            resolution.task.request();
+        } else {
+            postponeFetch(resolution, resolution.queryCount++);
+        }
     }
 
     private boolean isDue(Resolution resolution) {
-        return !resolution.task.isQueued()
-                && (scheduler.getNowMicros() >= resolution.nextFetchMicros || isRecoveryDue(resolution));
+        return !resolution.task.isQueued() && (isFetchDue(resolution) || isRecoveryDue(resolution));
+    }
+
+    /** The first fetch does not wait for the backoff of the queries. */
+    private boolean isFetchDue(Resolution resolution) {
+        return scheduler.getNowMicros() >= resolution.nextFetchMicros
+                || (resolution.fetchCount == 0 && resolution.needsFetch());
     }
 
     private boolean isRecoveryDue(Resolution resolution) {
-        long nowMicros = scheduler.getNowMicros();
         return !resolution.isCommitted
                 && resolution.ballots.isBackoffOver()
                 && (resolution.isCoordinatorWaiting
-                        || (nowMicros - resolution.startMicros
-                                        >= takeover.getRecoveryDelayMicros(
-                                                resolution.id,
-                                                state.findTxn(resolution.id, resolution.token),
-                                                resolution.getShards())
-                                && nowMicros - resolution.lastBallotMicros >= getBallotDelayMicros(resolution)
-                                && !isExecutingAtCoordinator(resolution)));
-    }
-
-    /**
-     * A recovery would invalidate an ordered transaction, which its coordinator does by itself if the execution cannot finish. The
-     * transaction's timestamp may be far ahead of this clock, so the duration of the wait also shows that its coordinator has stopped.
-     */
-    private boolean isExecutingAtCoordinator(Resolution resolution) {
-        TxnState txn = state.findTxn(resolution.id, resolution.token);
-        return txn != null
-                && txn.getOrder() != null
-                && txn.getPromised().isZero()
-                && scheduler.getNowMicros() - resolution.startMicros < settings.getProposalLifetimeMicros()
-                && takeover.isCoordinatorExecuting(resolution.id, resolution.token);
+                        || (resolution.inquiry.isRecoveryDue()
+                                && scheduler.getNowMicros() - resolution.lastBallotMicros
+                                        >= getBallotDelayMicros(resolution)));
     }
 
     private long getBallotDelayMicros(Resolution resolution) {
@@ -368,17 +393,16 @@ public final class Resolver {
         Shards shards = resolution.getShards();
         TxnState txn = state.findTxn(resolution.id, resolution.token);
         if (txn != null && txn.getUnreplicatedOutcome() != null) {
-            postponeFetch(resolution);
+            postponeFetch(resolution, resolution.fetchCount++);
             replicator.replicate(txn.getUnreplicatedOutcome());
-        } else if (scheduler.getNowMicros() >= resolution.nextFetchMicros) {
-            postponeFetch(resolution);
+        } else if (isFetchDue(resolution)) {
+            postponeFetch(resolution, resolution.fetchCount++);
             sendFetch(shards, new Fetch(resolution.token, List.of(resolution.id), Timestamp.ZERO, Timestamp.ZERO));
             queryAnchor(resolution, txn);
         }
         if (txn != null && txn.getCommit() != null) {
-            boolean isOverdue = ++resolution.executableCount > ATTEMPTS_BEFORE_SUBSTITUTING
-                    || !takeover.isCoordinatorExecuting(resolution.id, resolution.token);
-            if (isOverdue && throttle.tryStartExecution(txn.getCommit().definition())) {
+            if ((resolution.isCoordinatorWaiting || resolution.inquiry.isTakeoverDue())
+                    && throttle.tryStartExecution(txn.getCommit().definition())) {
                 executor.accept(txn.getCommit());
             }
         } else if ((txn == null || !txn.isDecided()) && isRecoveryDue(resolution)) {
@@ -388,10 +412,10 @@ public final class Resolver {
         return roundTrips.getTimeoutMicros(shards);
     }
 
-    private void postponeFetch(Resolution resolution) {
+    private void postponeFetch(Resolution resolution, int attemptCount) {
         long timeoutMicros = roundTrips.getTimeoutMicros(resolution.getShards());
         resolution.nextFetchMicros =
-                scheduler.getNowMicros() + retransmitter.getDelayMicros(timeoutMicros, resolution.fetchCount++);
+                scheduler.getNowMicros() + retransmitter.getDelayMicros(timeoutMicros, attemptCount);
     }
 
     /** Asks one replica of the anchor, and another each time, so that the part travels once. */

@@ -220,13 +220,13 @@ public final class Acceptor {
                 : new Acceptance(request.value().ballot(), request.value().micros(), outcome);
     }
 
-    /** Tells the coordinator of an anchored transaction if it waits for one that may be stuck, so that it releases its anchor. */
+    /** Tells the coordinator if its transaction waits for one that is stuck, so that it releases or reports its other tokens. */
     public void reportBlockedRead(Address sender, ReadRows request) {
         TokenEntry entry = state.findEntry(request.id(), request.token());
         Definition definition = entry == null ? null : entry.getTxn().getDefinition();
         if (entry != null
                 && definition != null
-                && definition.hasAnchor()
+                && definition.tokens().length > 1
                 && stalls.waitsForStalledTxn(entry.getTokenState(), definition, request)) {
             refuseBlocked(sender, request.id(), entry.getTokenState());
         }

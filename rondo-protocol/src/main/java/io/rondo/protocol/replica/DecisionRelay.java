@@ -7,6 +7,7 @@ import io.rondo.protocol.message.Message;
 import io.rondo.protocol.ring.NodeSet;
 import io.rondo.protocol.ring.Ring;
 import io.rondo.protocol.runtime.Address;
+import io.rondo.protocol.runtime.FailureDetector;
 import io.rondo.protocol.runtime.HealthReports;
 import io.rondo.protocol.runtime.Identity;
 import io.rondo.protocol.runtime.Outbox;
@@ -19,13 +20,21 @@ public final class DecisionRelay {
     private final Identity self;
     private final Ring ring;
     private final HealthReports reports;
+    private final FailureDetector failureDetector;
     private final Outbox outbox;
     private final Observer observer;
 
-    public DecisionRelay(Identity self, Ring ring, HealthReports reports, Outbox outbox, Observer observer) {
+    public DecisionRelay(
+            Identity self,
+            Ring ring,
+            HealthReports reports,
+            FailureDetector failureDetector,
+            Outbox outbox,
+            Observer observer) {
         this.self = self;
         this.ring = ring;
         this.reports = reports;
+        this.failureDetector = failureDetector;
         this.outbox = outbox;
         this.observer = observer;
     }
@@ -52,7 +61,8 @@ public final class DecisionRelay {
         HealthReport report = reports.findReport(nodeId);
         return report != null
                 && !report.silentNodeIds().isEmpty()
-                && report.silentNodeIds().contains(sender.nodeId());
+                && report.silentNodeIds().contains(sender.nodeId())
+                && !failureDetector.isClusterSaturated();
     }
 
     /** The owner of that token sends the one copy of this node. */

@@ -24,6 +24,15 @@ public final class DependencyWaits {
         void resolveTransaction(TxnId id, long token);
 
         void fetchThrough(RangeState range, long token, Timestamp frontier);
+
+        Verdict getVerdict(TxnId id, long token);
+    }
+
+    /** What the coordinator of a pending transaction has reported, or what its silence shows. */
+    public enum Verdict {
+        UNKNOWN,
+        PROGRESSING,
+        STUCK
     }
 
     /** Receives true when the wait is over, or false if this replica fell behind or the deadline passed. */
@@ -100,6 +109,10 @@ public final class DependencyWaits {
         long timeoutMicros = wait.getTimeoutMicros();
         long ageMicros = scheduler.getClusterMicros() - Timestamp.toClusterMicros(wait.getOldestBlockerMicros());
         wait.retry.schedule(timeoutMicros, MAX_AGE_IN_TIMEOUTS * timeoutMicros - ageMicros);
+    }
+
+    Verdict getVerdict(TxnId id, long token) {
+        return unblocker.getVerdict(id, token);
     }
 
     boolean isAwaited(long token) {

@@ -68,15 +68,15 @@ public final class StallDetector {
     }
 
     /**
-     * Whether {@code token} has applied nothing for long, while a transaction was pending that may need another range than {@code successor}.
+     * Whether {@code token} has applied nothing for long, and has a stuck transaction that may need another range than {@code successor}.
      * The batches of a drop need only their anchor, so they stall neither that token nor each other.
      */
     boolean isStalled(TokenState token, @Nullable Definition successor) {
         long stallMicros = scheduler.getNowMicros() - token.getLastAdvanceMicros();
         return stallMicros >= settings.limits().minStallMicros()
                 && token.getRange().isCurrent()
-                && hasForeignTxn(token, successor)
-                && stallMicros >= STALL_IN_TIMEOUTS * getTimeoutMicros(token);
+                && stallMicros >= STALL_IN_TIMEOUTS * getTimeoutMicros(token)
+                && hasStuckForeignTxn(token, successor);
     }
 
     /** Whether {@code token} is stalled, and {@code read} waits for a transaction that the replicas of {@code token} cannot decide alone. */
@@ -117,7 +117,7 @@ public final class StallDetector {
         return roundTrips.getTimeoutMicros(ring.getShards(token.getRange().getIndex()));
     }
 
-    private static boolean hasForeignTxn(TokenState token, @Nullable Definition successor) {
+    private boolean hasStuckForeignTxn(TokenState token, @Nullable Definition successor) {
         long anchorToken = successor != null && successor.hasAnchor() ? successor.getAnchorToken() : token.getToken();
         for (TokenEntry entry = token.getFirstPending(); entry != null; entry = entry.getNextPending()) {
             Definition definition = entry.getTxn().getDefinition();
@@ -125,7 +125,8 @@ public final class StallDetector {
                     && definition.tokens().length > 1
                     && !(definition.hasAnchor()
                             && (definition.getAnchorToken() == anchorToken
-                                    || definition.getAnchorToken() == token.getToken()))) {
+                                    || definition.getAnchorToken() == token.getToken()))
+                    && waits.getVerdict(definition.id(), token.getToken()) == DependencyWaits.Verdict.STUCK) {
                 return true;
             }
         }

@@ -4,8 +4,10 @@ import io.rondo.protocol.Limits;
 import io.rondo.protocol.host.Event;
 import io.rondo.protocol.host.Observer;
 import io.rondo.protocol.message.PreAccept;
+import io.rondo.protocol.message.ProposalQuery;
 import io.rondo.protocol.ring.Ring;
 import io.rondo.protocol.ring.Shards;
+import io.rondo.protocol.runtime.FailureDetector;
 import io.rondo.protocol.runtime.Scheduler;
 import io.rondo.protocol.state.ReplicaState;
 import io.rondo.protocol.state.TokenEntry;
@@ -29,16 +31,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps a multi-token transaction from committing behind one that needs other replicas. If those lost their majority, the former
  * would be stuck too, and would block tokens that have nothing to do with them. So its {@link PreAccept} waits until the predecessor
- * is applied, as if the network had delayed it. See journal/watermark-exceptions.md.
+ * is applied or its coordinator reports progress, as if the network had delayed it. See journal/watermark-exceptions.md.
  */
 public final class VoteDeferral {
-
-    /** More tokens than this have deferred votes only in a backlog, which further deferrals would keep from draining. */
-    private static final int MAX_TOKEN_COUNT = 16;
 
     private final Limits limits;
     private final Ring ring;
     private final Scheduler scheduler;
+    private final FailureDetector failureDetector;
     private final Observer observer;
     private final ReplicaState state;
     private final DependencyWaits waits;
@@ -49,6 +49,7 @@ public final class VoteDeferral {
             Limits limits,
             Ring ring,
             Scheduler scheduler,
+            FailureDetector failureDetector,
             Observer observer,
             ReplicaState state,
             DependencyWaits waits,
@@ -56,6 +57,7 @@ public final class VoteDeferral {
         this.limits = limits;
         this.ring = ring;
         this.scheduler = scheduler;
+        this.failureDetector = failureDetector;
         this.observer = observer;
         this.state = state;
         this.waits = waits;
@@ -64,7 +66,7 @@ public final class VoteDeferral {
 
     /** Returns false if {@code definition} can be voted on now. Otherwise {@code retry} runs when that may have changed. */
     public boolean tryDefer(Definition definition, Runnable retry) {
-        TokenEntry predecessor = retriesByToken.size() < MAX_TOKEN_COUNT ? findForeignPredecessor(definition) : null;
+        TokenEntry predecessor = failureDetector.isClusterSaturated() ? null : findForeignPredecessor(definition);
         if (predecessor == null) {
             return false;
         }
@@ -73,13 +75,7 @@ public final class VoteDeferral {
         Map<TxnId, Runnable> retries = retriesByToken.computeIfAbsent(
                 token.getToken(), _ -> new TreeMap<>(Comparator.comparing(VoteDeferral::getProposedTimestamp)));
         if (retries.putIfAbsent(definition.id(), retry) == null) {
-            Runnable release = () -> {
-                if (!retries.isEmpty()) {
-                    retriesByToken.remove(token.getToken());
-                    retries.values().forEach(scheduler::defer);
-                    retries.clear();
-                }
-            };
+            Runnable release = () -> releaseVotes(token.getToken(), retries);
             Dependencies dependencies = new Dependencies(
                     Timestamp.ZERO, List.of(predecessor.getTxn().getId()));
             waits.await(
@@ -89,7 +85,27 @@ public final class VoteDeferral {
         return true;
     }
 
-    /** A transaction that {@code definition} would wait for, and that has a shard which {@code definition} lacks. */
+    /** Ends the wait for a predecessor whose coordinator has just confirmed its progress. */
+    public void onReport(ProposalQuery query) {
+        Map<TxnId, Runnable> retries = retriesByToken.get(query.token());
+        if (retries != null && isProgressing(query.id(), query.token())) {
+            releaseVotes(query.token(), retries);
+        }
+    }
+
+    private void releaseVotes(long token, Map<TxnId, Runnable> retries) {
+        if (!retries.isEmpty()) {
+            retriesByToken.remove(token);
+            retries.values().forEach(scheduler::defer);
+            retries.clear();
+        }
+    }
+
+    private boolean isProgressing(TxnId id, long token) {
+        return waits.getVerdict(id, token) == DependencyWaits.Verdict.PROGRESSING;
+    }
+
+    /** A transaction that {@code definition} would wait for, that has a shard which {@code definition} lacks, and that may be stuck. */
     private @Nullable TokenEntry findForeignPredecessor(Definition definition) {
         Timestamp timestamp = createWaitBound(definition);
         List<TxnId> examinedIds = new ArrayList<>(0);
@@ -105,7 +121,8 @@ public final class VoteDeferral {
                         && other.id().micros() < timestamp.micros()
                         && !examinedIds.contains(other.id())
                         && state.isBlocking(tokenState.getRange(), token, other.id(), timestamp)) {
-                    if (!collectShards(definition).containsAll(collectShards(other))) {
+                    if (!collectShards(definition).containsAll(collectShards(other))
+                            && !isProgressing(other.id(), token)) {
                         return entry;
                     }
                     examinedIds.add(other.id());

@@ -73,7 +73,12 @@ public final class FailureDetector {
         return Math.min(maxTimeoutMicros, SILENCE_IN_QUEUE_DELAYS * peers.getQueueDelayMicros());
     }
 
-    /** The same, or more if {@code nodeId} has reported a queue. One above the target delay is a fault, and explains no more. */
+    /** Whether queues explain a silence as long as the target delay. Precautions against faults would then only add to the load. */
+    public boolean isClusterSaturated() {
+        return getExplainedSilenceMicros() >= targetDelayMicros;
+    }
+
+    /** Like {@link #getExplainedSilenceMicros()}, or more if {@code nodeId} has reported a queue. One above the target delay is a fault, and explains no more. */
     public long getExplainedSilenceMicros(int nodeId) {
         return Math.max(
                 getExplainedSilenceMicros(),
@@ -110,11 +115,10 @@ public final class FailureDetector {
                 && scheduler.getNowMicros() - sinceMicros >= Math.min(confirmationMicros, 3 * maxTimeoutMicros / 2);
     }
 
-    /** Whether the coordinator of {@code id} has restarted since, or is suspected and no replica relays its decisions. */
-    public boolean isCoordinatorUnreachable(TxnId id) {
+    public boolean hasCoordinatorRestarted(TxnId id) {
         int incarnation =
                 id.getNodeId() == self.getNodeId() ? self.getIncarnation() : peers.getPeer(id.getNodeId()).incarnation;
-        return incarnation > id.getIncarnation() || (isSuspected(id.getNodeId()) && !isRelayed(id.getNodeId()));
+        return incarnation > id.getIncarnation();
     }
 
     /** Whether {@code nodeId} is suspected, but responds to another replica. */

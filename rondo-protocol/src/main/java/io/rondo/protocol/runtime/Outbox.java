@@ -243,8 +243,8 @@ public final class Outbox {
             return;
         }
         transmitMessage(nodeId, loopIndex, message);
-        if (message instanceof Message.Request) {
-            peers.onRequest(nodeId);
+        if (message instanceof Message.Request request) {
+            peers.onRequest(nodeId, request.getCreditCount());
         }
     }
 

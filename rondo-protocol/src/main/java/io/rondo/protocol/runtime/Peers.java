@@ -6,6 +6,7 @@ import io.rondo.protocol.message.Accepted;
 import io.rondo.protocol.message.CommandResults;
 import io.rondo.protocol.message.ForwardedResult;
 import io.rondo.protocol.message.Message;
+import io.rondo.protocol.message.OutcomeStored;
 import io.rondo.protocol.message.Ping;
 import io.rondo.protocol.message.Pong;
 import io.rondo.protocol.message.ProbeReply;
@@ -44,12 +45,12 @@ public final class Peers {
         this.queueDelay = new QueueDelay(settings.getMaxTimeoutMicros());
     }
 
-    void onRequest(int nodeId) {
+    void onRequest(int nodeId, int creditCount) {
         if (nodeId != self.nodeId()) {
             Peer peer = getPeer(nodeId);
             long nowMicros = scheduler.getNowMicros();
             peer.unansweredSinceMicros = Math.min(peer.unansweredSinceMicros, nowMicros);
-            peer.window.addRequest();
+            peer.window.addRequest(creditCount);
             if (peer.window.isFull() && peer.mayGrow) {
                 peer.mayGrow = false;
                 peer.nextPingMicros = nowMicros;
@@ -67,6 +68,7 @@ public final class Peers {
                 || reply instanceof ProbeReply
                 || reply instanceof ForwardedResult
                 || reply instanceof CommandResults
+                || reply instanceof OutcomeStored
                 || reply instanceof Accepted) {
             peer.window.acknowledgeRequest();
         }

@@ -28,8 +28,8 @@ final class RequestWindow {
         capacity = newCapacity;
     }
 
-    void addRequest() {
-        requestCount++;
+    void addRequest(int creditCount) {
+        requestCount += creditCount;
     }
 
     void acknowledgeRequest() {

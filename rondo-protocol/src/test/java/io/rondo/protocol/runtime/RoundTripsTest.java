@@ -77,7 +77,7 @@ class RoundTripsTest {
         receivePongs(3, 1000, 50);
         receivePongs(3, 100_000, 10);
 
-        peers.onRequest(2);
+        peers.onRequest(2, 1);
         clock.nowMicros += SETTINGS.requestTimeoutMicros();
 
         assertThat(roundTrips.getTimeoutMicros(SHARDS)).isGreaterThan(100_000);

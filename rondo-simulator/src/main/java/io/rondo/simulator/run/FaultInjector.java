@@ -2,6 +2,7 @@ package io.rondo.simulator.run;
 
 import io.rondo.protocol.api.DiskPressure;
 import io.rondo.protocol.message.OutcomeStored;
+import io.rondo.protocol.message.ProposalReport;
 import io.rondo.protocol.row.Keys;
 import io.rondo.simulator.cluster.Cluster;
 import io.rondo.simulator.cluster.Machine;
@@ -73,6 +74,10 @@ public final class FaultInjector {
         isRunning = true;
         if (random.nextChance(0.15)) {
             delayOutcomeReplication();
+        }
+        // Without reports, replicas also recover the transactions of live coordinators, and race with those.
+        if (roundMicros % 2 == 0) {
+            repairs.add(installRule(packet -> packet.payload() instanceof ProposalReport, (_, _) -> {}));
         }
         cluster.setStepListener(this::onStep);
         scheduleFault();

@@ -162,6 +162,7 @@ class CommitScenarioTest {
 
     @Test
     void coordinatorIgnoresDelayedVoteAfterPromise() {
+        scenario.blockProposalReports();
         Interception votes = scenario.block(ofType(Vote.class));
         scenario.block(
                 ofType(PreAccept.class).and(sentTo(3)).or(ofType(Promise.class).and(sentBy(2))));

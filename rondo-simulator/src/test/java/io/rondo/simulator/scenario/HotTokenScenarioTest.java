@@ -44,6 +44,7 @@ class HotTokenScenarioTest {
 
     @Test
     void coordinatorThatAbandonsKeepsCommitOfRecovery() {
+        scenario.blockProposalReports();
         Interception decisions = scenario.block(Packets.decisions());
         Interception acceptances = scenario.block(sentTo(1).and(ofType(Accepted.class)));
         Interception ownRecovery = scenario.block(sentBy(1).and(ofType(Recover.class)));

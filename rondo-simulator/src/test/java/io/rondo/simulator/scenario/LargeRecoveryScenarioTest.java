@@ -28,6 +28,7 @@ class LargeRecoveryScenarioTest {
     /** The votes are as late as if the definition were still in transit. Each ballot sends it to all replicas again. */
     @Test
     void largeDefinitionOfOneTokenIsRecoveredOnlyAfterItsTransferTime() {
+        scenario.blockProposalReports();
         scenario.block(ofType(Vote.class));
         scenario.submit(
                 1,

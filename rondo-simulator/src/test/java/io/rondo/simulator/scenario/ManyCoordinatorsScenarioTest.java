@@ -33,6 +33,7 @@ class ManyCoordinatorsScenarioTest {
 
     @Test
     void chainThatOutlivedItsRequestsNeedsNoRowsAtItsCoordinators() {
+        scenario.blockProposalReports();
         scenario.block(ofType(Rows.class));
         scenario.block(ofType(Vote.class).and(sentTo(4)));
         Interception promises = scenario.block(ofType(Promise.class));

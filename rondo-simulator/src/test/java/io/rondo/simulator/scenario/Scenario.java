@@ -12,6 +12,7 @@ import io.rondo.protocol.api.DiskEvidence;
 import io.rondo.protocol.api.ReadResult;
 import io.rondo.protocol.host.Event;
 import io.rondo.protocol.message.PreAccept;
+import io.rondo.protocol.message.ProposalReport;
 import io.rondo.protocol.ring.Loss;
 import io.rondo.protocol.ring.NodeSet;
 import io.rondo.protocol.ring.Placement;
@@ -185,6 +186,11 @@ final class Scenario {
 
     Interception block(Predicate<Packet> selector) {
         return new Interception(cluster.getNetwork(), selector, true);
+    }
+
+    /** Makes replicas take over the transactions of live coordinators too, which then cannot confirm their progress. */
+    void blockProposalReports() {
+        block(ofType(ProposalReport.class));
     }
 
     /** Lets the selected packets pass, unless an older rule blocks them. */

@@ -46,9 +46,7 @@ class SharedBuyerScenarioTest {
         votes.release();
         purchases.forEach(scenario::awaitAnswer);
 
-        KnownBug.expectFailure(
-                "U250",
-                () -> assertThat(scenario.getEventCount(Event.COMMAND_RETRIED)).isEqualTo(retriedCount));
+        assertThat(scenario.getEventCount(Event.COMMAND_RETRIED)).isEqualTo(retriedCount);
     }
 
     /** Two buyers trade, and one of them buys. The round trips keep forwarded purchases in flight at all times. */
