@@ -472,7 +472,11 @@ final class RunningNode implements MembershipListener, AdministeredNode {
                 startedEngines.join(), loopMetrics, membership, service.getInitializer(), service::inviteDrivers);
         var _ = termination.whenComplete((_, _) -> monitor.stop());
         requireNonNull(driverView).setHealthMonitor(monitor);
-        monitor.start(termination::completeExceptionally);
+        CompletableFuture.anyOf(monitor.start(termination::completeExceptionally), termination)
+                .join();
+        if (termination.isDone()) {
+            return;
+        }
         service.start(address, currentSettings);
         phase = Phase.SERVING;
         LOGGER.info("Serving CQL on {}:{}", address.getHostString(), address.getPort());

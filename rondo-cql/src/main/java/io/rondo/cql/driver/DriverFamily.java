@@ -25,7 +25,6 @@ import static io.rondo.cql.driver.DriverTrait.RETRIES_ABANDONED_REQUEST;
 import static io.rondo.cql.driver.DriverTrait.RETRIES_BATCH_LOG_TIMEOUT;
 import static io.rondo.cql.driver.DriverTrait.RETRIES_ONLY_UNPREPARED;
 import static io.rondo.cql.driver.DriverTrait.REUSES_STREAM_IDS;
-import static io.rondo.cql.driver.DriverTrait.SKIPS_BOOTSTRAPPING_NODES;
 import static io.rondo.cql.driver.DriverTrait.THROTTLES_PREPARATIONS;
 
 import java.util.Arrays;
@@ -38,7 +37,6 @@ public enum DriverFamily {
             RESENDS_WITH_NEW_TIMESTAMP,
             REUSES_STREAM_IDS,
             COUNTS_NO_RETRY_AFTER_BOOTSTRAPPING,
-            SKIPS_BOOTSTRAPPING_NODES,
             HAS_SHORT_TIMEOUT,
             PREFERS_IDLE_REPLICA,
             FORGETS_PREPARED_TEXT,
@@ -49,7 +47,6 @@ public enum DriverFamily {
             AWAITS_SCHEMA_REFRESH),
     JAVA_3(
             KEEPS_TIMESTAMP,
-            SKIPS_BOOTSTRAPPING_NODES,
             HAS_SHORT_TIMEOUT,
             PREFERS_IDLE_REPLICA,
             REQUIRES_SAME_PREPARED_ID,
@@ -62,7 +59,6 @@ public enum DriverFamily {
             RETRIES_ABANDONED_REQUEST,
             RETRIES_BATCH_LOG_TIMEOUT,
             COUNTS_RETRIES_ACROSS_PAGES,
-            SKIPS_BOOTSTRAPPING_NODES,
             REQUIRES_SAME_PREPARED_ID,
             BINDS_FIELDS_BY_NAME),
     NODE_JS(KEEPS_TIMESTAMP, RENEWS_BATCH_TIMESTAMP, REFRESHES_METADATA_AFTER_UNPREPARED, BINDS_FIELDS_BY_NAME),

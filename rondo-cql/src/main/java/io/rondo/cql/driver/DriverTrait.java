@@ -26,9 +26,7 @@ public enum DriverTrait {
     IGNORES_TIMEOUTS,
     /** It retries a first attempt after a {@code WriteTimeout} of type {@code BATCH_LOG}, whether that is idempotent or not. */
     RETRIES_BATCH_LOG_TIMEOUT,
-    /** It sends a request to the next node after {@code IsBootstrapping}. */
-    SKIPS_BOOTSTRAPPING_NODES,
-    /** Its retry policy still takes that request for a first attempt. */
+    /** After {@code IsBootstrapping} it tries the next node, and its retry policy still takes that for a first attempt. */
     COUNTS_NO_RETRY_AFTER_BOOTSTRAPPING,
     /** It retries {@code Unavailable} once for all pages of a read together, and {@code IsBootstrapping} on every node. */
     COUNTS_RETRIES_ACROSS_PAGES,

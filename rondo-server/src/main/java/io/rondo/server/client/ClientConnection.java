@@ -92,7 +92,6 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
     private final Loop loop;
     private final RequestProcessor processor;
     private final ClientLimits limits;
-    private final ClientAdmission admission;
     private final RequestIntake intake;
     private final Session session;
     private final Handshake handshake;
@@ -121,7 +120,6 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
             Loop loop,
             RequestProcessor processor,
             ClientLimits limits,
-            ClientAdmission admission,
             RequestIntake intake,
             Semaphore largeFrameBytes,
             Semaphore pendingRequestBytes,
@@ -138,7 +136,6 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
                 }));
         requestTimeoutMicros = TimeUnit.MICROSECONDS.convert(limits.requestTimeout());
         this.limits = limits;
-        this.admission = admission;
         this.intake = intake;
         this.announcementDelay = announcementDelay;
         handshake = new Handshake(
@@ -204,9 +201,6 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
                 javaDriverPrepareFilter.addPrepare(streamId);
             }
             Message response = handshake.answer(frame.message());
-            if (response == null && isRefusedBySlowStart(frame)) {
-                response = ClientAdmission.REFUSAL;
-            }
             if (response == null) {
                 pendingRequests.add(streamId, frame.byteCount());
                 if (drain == null) {
@@ -311,15 +305,6 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
         if (drain == null) {
             Sockets.shutDownSocket(channel);
         }
-    }
-
-    /** A driver's own queries are not prepared, and cannot go to another node. */
-    private boolean isRefusedBySlowStart(RequestFrame frame) {
-        return admission.isLimited()
-                && drain == null
-                && session.getDriver().has(DriverTrait.SKIPS_BOOTSTRAPPING_NODES)
-                && frame.findPreparedId() != null
-                && !admission.tryAdmit(pendingRequests.getCount());
     }
 
     private boolean isControlConnection() {

@@ -22,7 +22,6 @@ public final class ClientInitializer extends ChannelInitializer<Channel> {
     private final LoopRuntime runtime;
     private final RequestProcessor processor;
     private final ClientLimits limits;
-    private final ClientAdmission admission = new ClientAdmission();
     private final ConnectionLimit connectionLimit;
     private final DoubleSupplier joinProgress;
     private final Semaphore largeFrameBytes;
@@ -67,7 +66,6 @@ public final class ClientInitializer extends ChannelInitializer<Channel> {
                 loop,
                 processor,
                 limits,
-                admission,
                 intakes.computeIfAbsent(loop, this::createIntake),
                 largeFrameBytes,
                 pendingRequestBytes,
@@ -80,10 +78,6 @@ public final class ClientInitializer extends ChannelInitializer<Channel> {
 
     public ConnectionLimit getConnectionLimit() {
         return connectionLimit;
-    }
-
-    public ClientAdmission getAdmission() {
-        return admission;
     }
 
     private RequestIntake createIntake(Loop loop) {

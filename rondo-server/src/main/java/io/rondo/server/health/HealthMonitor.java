@@ -7,12 +7,13 @@ import io.rondo.server.loop.EventLoop;
 import io.rondo.server.metrics.LoopMetrics;
 import io.rondo.server.routing.EngineGroup;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Samples the node's health periodically, and applies {@link SheddingPolicy} and {@link ClientSlowStart} to its clients. */
+/** Samples the node's health periodically, and applies {@link OpeningPolicy} and {@link SheddingPolicy} to its clients. */
 public final class HealthMonitor {
     private static final Logger LOGGER = LoggerFactory.getLogger(HealthMonitor.class);
     private static final long IDLE_INTERVAL_MICROS = 250_000;
@@ -25,6 +26,7 @@ public final class HealthMonitor {
     private final ClientInitializer clients;
     private final Runnable onReopen;
     private final Thread thread = Thread.ofPlatform().name("health").daemon().unstarted(this::runChecks);
+    private final CompletableFuture<Boolean> opening = new CompletableFuture<>();
     private volatile Health health = Health.GOOD;
 
     /** The event loops resume before the next sample, and the requests in their sockets have expired or were hedged. */
@@ -32,8 +34,6 @@ public final class HealthMonitor {
 
     // Confined to the thread.
     private final SheddingPolicy shedding = new SheddingPolicy();
-    private final ClientSlowStart slowStart = new ClientSlowStart();
-    private long refusalCount;
     private long closingMicros;
 
     /** @param onReopen runs when the node allows client connections again */
@@ -49,10 +49,11 @@ public final class HealthMonitor {
         this.onReopen = onReopen;
     }
 
-    public void start(Consumer<Throwable> failureHandler) {
-        slowStart.restart();
+    /** The future completes when the node should open its client port. */
+    public CompletableFuture<?> start(Consumer<Throwable> failureHandler) {
         thread.setUncaughtExceptionHandler((_, cause) -> failureHandler.accept(cause));
         thread.start();
+        return opening;
     }
 
     public void stop() {
@@ -72,24 +73,29 @@ public final class HealthMonitor {
     }
 
     private void runChecks() {
+        waitUntilOpening();
+        opening.complete(true);
         long intervalMicros = 0;
         while (!thread.isInterrupted()) {
-            HealthSample sample = sampler.takeSample(intervalMicros, health == Health.GOOD && !slowStart.isActive());
-            applySample(sample);
+            HealthSample sample = sampler.takeSample(intervalMicros, health == Health.GOOD);
+            LOGGER.trace("{}", sample);
+            updateShedding(sample);
             intervalMicros = shedding.isInDoubt() || sample.isBusy() ? ACTIVE_INTERVAL_MICROS : IDLE_INTERVAL_MICROS;
         }
     }
 
-    private void applySample(HealthSample sample) {
-        LOGGER.trace("{}, limit {}", sample, slowStart.getLimit());
-        if (health != Health.GOOD) {
-            slowStart.restart();
+    private void waitUntilOpening() {
+        OpeningPolicy policy = new OpeningPolicy();
+        boolean isOpening = policy.addSample(sampler.takeSample(0, false));
+        if (!isOpening) {
+            LOGGER.info(
+                    "The other replicas are busy, so the client port opens once this node has caught up and warmed up");
         }
-        long previousRefusalCount = refusalCount;
-        refusalCount = clients.getAdmission().getRefusalCount();
-        slowStart.addSample(sample, refusalCount > previousRefusalCount);
-        clients.getAdmission().setLimit(slowStart.getLimit());
-        updateShedding(sample);
+        while (!isOpening && !thread.isInterrupted()) {
+            HealthSample sample = sampler.takeSample(ACTIVE_INTERVAL_MICROS, false);
+            LOGGER.trace("{}", sample);
+            isOpening = policy.addSample(sample);
+        }
     }
 
     private void updateShedding(HealthSample sample) {

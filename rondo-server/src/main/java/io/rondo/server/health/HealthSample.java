@@ -9,6 +9,7 @@ import io.rondo.protocol.api.Health;
  * @param elapsedMicros the time since the previous sample
  * @param delayMicros how long after its due time the sample was complete
  * @param loopUtilization the CPU time of an average event loop, as a share of the elapsed time
+ * @param compilerUtilization the time of the JIT compiler's threads, in the same unit
  * @param peerLoad as in {@link io.rondo.protocol.api.HealthAssessment}
  */
 record HealthSample(
@@ -20,6 +21,7 @@ record HealthSample(
         boolean hasBlockedLoop,
         int loopCount,
         double loopUtilization,
+        double compilerUtilization,
         ClientLoad load,
         ClientLoad peerLoad) {
     /** At a lower rate, a node keeps its clients although it is late or behind. */
@@ -34,6 +36,13 @@ record HealthSample(
     static final long LONG_PAUSE_MICROS = 600_000_000;
 
     private static final double MAX_PAUSED_UTILIZATION = 0.2;
+
+    /** A compiler with a backlog never rests, and one without needs a few percent. */
+    private static final double MIN_BUSY_COMPILER_UTILIZATION = 0.4;
+
+    boolean isCompiling() {
+        return compilerUtilization >= MIN_BUSY_COMPILER_UTILIZATION;
+    }
 
     boolean followsPause() {
         return delayMicros >= MIN_PAUSE_MICROS && loopUtilization < MAX_PAUSED_UTILIZATION;

@@ -13,6 +13,7 @@ import io.rondo.protocol.ring.Placement;
 import io.rondo.server.loop.EventLoop;
 import io.rondo.server.metrics.LoopMetrics;
 import io.rondo.server.routing.EngineGroup;
+import java.lang.management.CompilationMXBean;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.ArrayList;
@@ -24,10 +25,15 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Combines the assessments of a node's engines with the node's load. */
 final class HealthSampler {
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+
+    /** Null in a JVM that only interprets. */
+    private static final @Nullable CompilationMXBean COMPILER = ManagementFactory.getCompilationMXBean();
+
     private static final double SMOOTHING_MICROS = 300_000;
     private static final int DELAY_SAMPLE_COUNT = 8;
     private static final long LOOP_TIMEOUT_MILLIS = 200;
@@ -50,6 +56,7 @@ final class HealthSampler {
     private final Rate requests = new Rate();
     private final Rate requestMicros = new Rate();
     private final Rate cpuNanos = new Rate();
+    private final Rate compilerMillis = new Rate();
     private final AtomicLongArray loopCpuNanos;
 
     /** The last query of each loop. */
@@ -83,6 +90,7 @@ final class HealthSampler {
                 metrics.stream().mapToLong(LoopMetrics::getRequestMicros).sum(), elapsedMicros);
         cpuNanos.update(
                 IntStream.range(0, metrics.size()).mapToLong(loopCpuNanos::get).sum(), elapsedMicros);
+        compilerMillis.update(COMPILER == null ? 0 : COMPILER.getTotalCompilationTime(), elapsedMicros);
         ClientAlternatives alternatives = ClientAlternatives.find(
                 requireNonNull(membership.getState()).nodes(),
                 membership.getHostId(),
@@ -96,6 +104,7 @@ final class HealthSampler {
                 !queries.stream().allMatch(CompletableFuture::isDone),
                 metrics.size(),
                 cpuNanos.perSecond / 1e9 / metrics.size(),
+                compilerMillis.perSecond / 1000,
                 getLoad(isServing),
                 alternatives == ClientAlternatives.NONE ? ClientLoad.NOT_SERVING : getMedianPeerLoad(assessments));
     }
@@ -124,7 +133,12 @@ final class HealthSampler {
     private CompletableFuture<HealthAssessment> startQuery(int loopIndex, ClientLoad load) {
         return engines.queryLoop(loopIndex, engine -> {
             loopCpuNanos.set(loopIndex, THREADS.getCurrentThreadCpuTime());
-            return engine.assessHealth(load);
+            HealthAssessment assessment = engine.assessHealth(load);
+            // After a reboot, an engine learns that it is behind only once its survey has ended.
+            return load.isServing() || engine.isReady()
+                    ? assessment
+                    : new HealthAssessment(
+                            assessment.health(), true, assessment.hasAllReports(), assessment.peerLoad());
         });
     }
 

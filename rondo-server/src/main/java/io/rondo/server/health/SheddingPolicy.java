@@ -24,17 +24,11 @@ final class SheddingPolicy {
     /** With this many times the requests of another replica, the node's own clients may be the cause, and may have no other node. */
     private static final int MAX_REQUEST_RATIO = 2;
 
-    /** The compiler delays the threads of a node that starts under load for this long. {@link ClientSlowStart} covers that. */
-    private static final long WARM_UP_MICROS = 30_000_000;
-
-    private static final long START_MICROS = 2_000_000;
     private static final long DELAY_MARGIN_MICROS = 5000;
 
     private Health confirmed = Health.GOOD;
     private boolean closesConnections;
     private boolean hadBusyPeers;
-    private boolean hasStartedUnderLoad;
-    private long uptimeMicros;
 
     /** The time in which the node was impaired, less half of that in which it was not. */
     private long impairedMicros;
@@ -60,8 +54,6 @@ final class SheddingPolicy {
     }
 
     void addSample(HealthSample sample) {
-        uptimeMicros += sample.elapsedMicros();
-        hasStartedUnderLoad |= uptimeMicros < START_MICROS && sample.hasBusyPeers();
         Health observed = classifySample(sample);
         // A single late sample confirms nothing.
         long elapsedMicros = Math.min(sample.elapsedMicros(), CONFIRMATION_MICROS / 3);
@@ -137,8 +129,9 @@ final class SheddingPolicy {
 
     private Health classifySample(HealthSample sample) {
         boolean isLate = isLate(sample);
-        boolean isCold = hasStartedUnderLoad && uptimeMicros < WARM_UP_MICROS;
         // Late threads explain long round trips. They are common on a shared machine, and matter only under load.
+        // The compiler delays them too, and finishes only if the node keeps its clients.
+        boolean isCold = confirmed == Health.GOOD && sample.isCompiling();
         boolean isSlow = isLate ? sample.hasBusyPeers() && !isCold : sample.health() == Health.SLOW;
         if (isSlow && !isExplainedByLoad(sample)) {
             return Health.SLOW;

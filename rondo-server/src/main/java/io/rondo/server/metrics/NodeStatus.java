@@ -40,7 +40,7 @@ public record NodeStatus(
     public enum Phase {
         /** Waiting for {@code admin init}, for its seeds to admit it, or for the cluster time of a peer. */
         WAITING,
-        /** Replaying the journal. */
+        /** Replaying the journal, or warming up beside busy replicas. */
         STARTING,
         SERVING,
         STOPPING

@@ -10,7 +10,6 @@ import com.datastax.oss.driver.api.core.cql.BatchStatement;
 import com.datastax.oss.driver.api.core.cql.BatchType;
 import com.datastax.oss.driver.api.core.cql.BoundStatement;
 import com.datastax.oss.driver.api.core.cql.PreparedStatement;
-import com.datastax.oss.driver.api.core.cql.ResultSet;
 import com.datastax.oss.driver.api.core.cql.Row;
 import com.datastax.oss.driver.api.core.cql.SimpleStatement;
 import com.datastax.oss.driver.api.core.metadata.Node;
@@ -93,27 +92,6 @@ class JavaDriverTest {
         try (CqlSession other = cluster.createSessionBuilder().build()) {
             Node sameNode = other.getMetadata().findNode(node.getEndPoint()).orElseThrow();
             assertThatThrownBy(() -> other.execute(statement.setNode(sameNode))).hasMessageContaining("No keyspace");
-        }
-    }
-
-    @Test
-    void slowStartSendsPreparedWritesPastAnyNumberOfNodes() {
-        PreparedStatement insert =
-                session.prepare("INSERT INTO items (a, b, c) VALUES (?, 'slow start', 1) IF NOT EXISTS");
-        List<TestCluster.TestNode> returned = cluster.nodes.subList(1, cluster.nodes.size());
-        returned.forEach(node -> node.initializer.getAdmission().setLimit(0));
-        try {
-            for (int key = 0; key < 20; key++) {
-                ResultSet result = session.execute(insert.bind(key));
-                assertThat(result.wasApplied()).isTrue();
-                assertThat(result.getExecutionInfo().getCoordinator())
-                        .extracting(node -> node.getEndPoint().resolve())
-                        .isEqualTo(cluster.nodes.getFirst().address);
-                session.execute("DELETE FROM items WHERE a = ? AND b = 'slow start'", key);
-            }
-            assertThat(session.checkSchemaAgreement()).isTrue();
-        } finally {
-            returned.forEach(node -> node.initializer.getAdmission().setLimit(Double.POSITIVE_INFINITY));
         }
     }
 

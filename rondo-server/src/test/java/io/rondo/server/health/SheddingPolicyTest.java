@@ -14,24 +14,27 @@ import org.junit.jupiter.api.Test;
 class SheddingPolicyTest {
     private static final int INTERVAL_MILLIS = 50;
 
-    private SheddingPolicy policy = new SheddingPolicy();
+    private final SheddingPolicy policy = new SheddingPolicy();
     private ClientLoad load = new ClientLoad(10_000, 1000, 200, true);
     private ClientLoad peerLoad = load;
     private double loopUtilization = 0.25;
+    private double compilerUtilization;
     private long delayMicros;
     private boolean isCatchingUp;
     private boolean hasBlockedLoop;
 
     @BeforeEach
     void startInIdleCluster() {
-        policy.addSample(new HealthSample(2_000_000, 0, GOOD, false, true, false, 2, 0, load, ClientLoad.NOT_SERVING));
+        policy.addSample(
+                new HealthSample(2_000_000, 0, GOOD, false, true, false, 2, 0, 0, load, ClientLoad.NOT_SERVING));
     }
 
     @Test
-    void nodeThatStartsUnderLoadMayBeLateUntilItIsWarm() {
-        policy = new SheddingPolicy();
+    void nodeMayBeLateWhileItCompiles() {
+        compilerUtilization = 1;
         delayMicros = 20_000;
         assertThat(addSamples(GOOD, 29_000)).isEqualTo(GOOD);
+        compilerUtilization = 0.1;
         assertThat(addSamples(GOOD, 2000)).isEqualTo(SLOW);
     }
 
@@ -53,7 +56,7 @@ class SheddingPolicyTest {
             assertThat(addSamples(SLOW_DISK, 700)).isEqualTo(GOOD);
             addSamples(GOOD, 1400);
         }
-        policy.addSample(new HealthSample(900_000, 900_000, SLOW, false, true, false, 2, 0, load, peerLoad));
+        policy.addSample(new HealthSample(900_000, 900_000, SLOW, false, true, false, 2, 0, 0, load, peerLoad));
         assertThat(policy.getHealth()).isEqualTo(GOOD);
     }
 
@@ -119,7 +122,7 @@ class SheddingPolicyTest {
     @Test
     void resumedNodeShedsUntilItHasCaughtUpOrIsNeeded() {
         HealthSample resumed =
-                new HealthSample(5_000_000, 5_000_000, GOOD, false, true, false, 2, 0, load, ClientLoad.NOT_SERVING);
+                new HealthSample(5_000_000, 5_000_000, GOOD, false, true, false, 2, 0, 0, load, ClientLoad.NOT_SERVING);
         policy.addSample(resumed);
         assertThat(policy.getHealth()).as("in an idle cluster").isEqualTo(GOOD);
 
@@ -143,7 +146,7 @@ class SheddingPolicyTest {
         peerLoad = ClientLoad.NOT_SERVING;
         addSamples(GOOD, 5000);
 
-        policy.addSample(new HealthSample(5_000_000, 5_000_000, GOOD, false, true, false, 2, 0, load, peerLoad));
+        policy.addSample(new HealthSample(5_000_000, 5_000_000, GOOD, false, true, false, 2, 0, 0, load, peerLoad));
 
         assertThat(policy.getHealth()).isEqualTo(GOOD);
     }
@@ -151,7 +154,7 @@ class SheddingPolicyTest {
     @Test
     void nodeRefusesItsBacklogAfterALongPauseEvenInAnIdleCluster() {
         peerLoad = ClientLoad.NOT_SERVING;
-        policy.addSample(new HealthSample(600_000_000, 600_000_000, GOOD, false, true, false, 2, 0, load, peerLoad));
+        policy.addSample(new HealthSample(600_000_000, 600_000_000, GOOD, false, true, false, 2, 0, 0, load, peerLoad));
 
         assertThat(addSamples(GOOD, 7900)).isEqualTo(Health.PAUSED);
         assertThat(addSamples(GOOD, 200)).isEqualTo(GOOD);
@@ -180,6 +183,7 @@ class SheddingPolicyTest {
                     hasBlockedLoop,
                     2,
                     loopUtilization,
+                    compilerUtilization,
                     load,
                     peerLoad));
         }
