@@ -75,6 +75,30 @@ class ReplicaFirstPolicyTest {
         }
     }
 
+    /** A sick node refuses requests before it closes its connections, which would fail the next ones. */
+    @Test
+    void replicaThatHasRefusedGetsAtMostOneRequestASecond() {
+        try (FakeCluster cluster = new FakeCluster(12);
+                CqlSession session = connect(cluster, Set.of())) {
+            cluster.handler = request -> request.reply(
+                    request.nodeIndex() == 4
+                            ? new com.datastax.oss.protocol.internal.response.Error(ErrorCode.IS_BOOTSTRAPPING, "sick")
+                            : FakeCluster.createRow(FakeCluster.Cell.ofText("value", "")));
+            long startNanos = System.nanoTime();
+
+            for (int index = 0; index < 200; index++) {
+                session.execute(READ);
+            }
+
+            long elapsedSeconds =
+                    Duration.ofNanos(System.nanoTime() - startNanos).toSeconds();
+            assertThat(cluster.requests.stream()
+                            .filter(request -> request.nodeIndex() == 4)
+                            .count())
+                    .isLessThanOrEqualTo(1 + elapsedSeconds);
+        }
+    }
+
     private static CqlSession connect(FakeCluster cluster, Set<Integer> disconnectedIndexes) {
         return cluster.connect(
                 DriverConfigLoader.programmaticBuilder()
