@@ -35,6 +35,10 @@ import java.util.random.RandomGenerator;
 /** Starts and ends the sessions that copy the ranges which are not current, a few at a time. */
 public final class CatchUp {
     private static final int MAX_SESSIONS = 8;
+
+    /** The sources of a returning replica also serve its clients. With more sessions their latency triples. See journal/tail.md. */
+    private static final int MAX_SESSIONS_UNDER_LOAD = 2;
+
     private static final int DELETION_PAUSE_IN_REQUEST_TIMEOUTS = 2;
 
     /** After this many failed sessions, a range waits for the next pass, so that the deletions in other ranges continue. */
@@ -124,6 +128,9 @@ public final class CatchUp {
             boolean isDeletionOnly = deletionRanges.get(range.getIndex());
             if (isDeletionOnly || (needsCopy(range) && hasDiskSpace(range, false))) {
                 isNeeded = true;
+                if (sessions.size() >= MAX_SESSIONS_UNDER_LOAD && yieldsToClients(range)) {
+                    continue;
+                }
                 RangeCopy copy = getOrCreateCopy(range, isDeletionOnly);
                 if (nowMicros >= copy.nextAttemptMicros
                         && !state.getCopyWriter().isIngesting(range)
@@ -163,6 +170,21 @@ public final class CatchUp {
 
     long getRowsDueMicros(CopySession session) {
         return rowsDueMicrosByKey.getOrDefault(getRateKey(session), scheduler.getNowMicros());
+    }
+
+    CopyPriority getPriority(RangeState range) {
+        Shards shards = ring.getShards(range.getIndex());
+        int otherLiveMask = failureDetector.getLiveMask(shards) & ~shards.getBit(self.getNodeId());
+        if (otherLiveMask == shards.getFullMask()) {
+            return CopyPriority.MOVE;
+        }
+        boolean isNeededForMajority = shards.voters().contains(self.getNodeId()) && !shards.hasMajority(otherLiveMask);
+        return isNeededForMajority ? CopyPriority.URGENT : CopyPriority.REPAIR;
+    }
+
+    /** The streaming rate limits the copy of a new range, but no outcomes. */
+    private boolean yieldsToClients(RangeState range) {
+        return range.hasRows() && loadMonitor.hasClientLoad() && getPriority(range) == CopyPriority.REPAIR;
     }
 
     private static RateKey getRateKey(CopySession session) {
@@ -257,7 +279,6 @@ public final class CatchUp {
             // Both the ranges of one loop, and the first ranges of all loops, alternate between the sources.
             int rotation = copy.range.getIndex() / self.getLoopCount() + self.getLoopIndex() + copy.attemptCount++;
             CopySession session = new CopySession(
-                    self,
                     settings,
                     ring,
                     scheduler,

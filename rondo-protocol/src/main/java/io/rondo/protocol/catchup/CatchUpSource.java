@@ -25,8 +25,10 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +43,12 @@ public final class CatchUpSource {
 
     /** The outcomes of a chunk grow by up to this factor while new ones arrive almost as fast as they are sent. */
     private static final int MAX_CHUNK_SCALE = 16;
+
+    /**
+     * Nothing acknowledges a last chunk. Those of all ranges would lengthen the collector's pauses until their sessions expire, and
+     * the receiver of a lost one can start a new session instead.
+     */
+    private static final int MAX_FINISHED_SESSIONS = 32;
 
     private record SessionKey(Address receiver, long sessionId) {}
 
@@ -75,6 +83,7 @@ public final class CatchUpSource {
 
     private final ChunkBudget rowBudget;
     private final Map<SessionKey, Session> sessions = new LinkedHashMap<>();
+    private final SequencedSet<Session> finishedSessions = new LinkedHashSet<>();
 
     public CatchUpSource(
             Identity self,
@@ -217,6 +226,7 @@ public final class CatchUpSource {
             rowLease.close();
             range.removeApplyListener(applyListener);
             sessions.remove(key, this);
+            finishedSessions.remove(this);
         }
 
         /** A request for the next chunk can arrive meanwhile, if an earlier session of the same ID served this one. */
@@ -315,6 +325,12 @@ public final class CatchUpSource {
             lastChunk = chunk;
             chunkRetry.markSent();
             outbox.send(key.receiver(), chunk);
+            if (chunk.isLast() && equals(sessions.get(key))) {
+                finishedSessions.add(this);
+                if (finishedSessions.size() > MAX_FINISHED_SESSIONS) {
+                    finishedSessions.getFirst().close();
+                }
+            }
         }
 
         private void readDifference(@Nullable RowDigests digests, Consumer<Difference> consumer) {

@@ -10,9 +10,7 @@ import io.rondo.protocol.message.CatchUpRequest;
 import io.rondo.protocol.message.CopyPriority;
 import io.rondo.protocol.message.RowDigests;
 import io.rondo.protocol.ring.Ring;
-import io.rondo.protocol.ring.Shards;
 import io.rondo.protocol.runtime.FailureDetector;
-import io.rondo.protocol.runtime.Identity;
 import io.rondo.protocol.runtime.Outbox;
 import io.rondo.protocol.runtime.Retransmitter;
 import io.rondo.protocol.runtime.RoundTrips;
@@ -29,7 +27,6 @@ final class CopySession {
     final RangeCopy copy;
 
     private final CatchUp owner;
-    private final Identity self;
     private final Settings settings;
     private final Ring ring;
     private final Scheduler scheduler;
@@ -57,7 +54,6 @@ final class CopySession {
     private boolean hasMoreOutcomes;
 
     CopySession(
-            Identity self,
             Settings settings,
             Ring ring,
             Scheduler scheduler,
@@ -72,7 +68,6 @@ final class CopySession {
             RangeCopy copy,
             int sourceNodeId) {
         this.owner = owner;
-        this.self = self;
         this.settings = settings;
         this.ring = ring;
         this.scheduler = scheduler;
@@ -206,13 +201,7 @@ final class CopySession {
     }
 
     CopyPriority getPriority() {
-        Shards shards = ring.getShards(copy.range.getIndex());
-        int otherLiveMask = failureDetector.getLiveMask(shards) & ~shards.getBit(self.getNodeId());
-        if (otherLiveMask == shards.getFullMask()) {
-            return CopyPriority.MOVE;
-        }
-        boolean isNeededForMajority = shards.voters().contains(self.getNodeId()) && !shards.hasMajority(otherLiveMask);
-        return isNeededForMajority ? CopyPriority.URGENT : CopyPriority.REPAIR;
+        return owner.getPriority(copy.range);
     }
 
     private void sendRequest(@Nullable RowDigests nextDigests) {

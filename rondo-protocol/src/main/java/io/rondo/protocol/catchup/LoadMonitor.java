@@ -30,9 +30,13 @@ final class LoadMonitor {
         this.state = state;
     }
 
+    boolean hasClientLoad() {
+        return state.getTxnCount() >= MIN_TRANSACTION_COUNT;
+    }
+
     /** The highest load of the last barrier interval. */
     Load getLoad() {
-        if (state.getTxnCount() < MIN_TRANSACTION_COUNT) {
+        if (!hasClientLoad()) {
             return Load.NORMAL;
         }
         long nowMicros = scheduler.getNowMicros();

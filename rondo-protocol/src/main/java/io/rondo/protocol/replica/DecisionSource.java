@@ -71,9 +71,12 @@ public final class DecisionSource {
             }
             sendDecision(sender, id, fetch.tokens());
         }
-        // The search visits the whole range, so a token that has nothing newer must not start it.
+        // The search visits the whole range, so a token that has nothing newer must not start it. A sender that
+        // lacks an evicted outcome could apply none of the later ones, and copies the range instead.
         if (fetch.through().isAfter(fetch.after())
-                && state.getFrontier(range, fetch.token()).isAfter(fetch.after())) {
+                && state.getFrontier(range, fetch.token()).isAfter(fetch.after())
+                && !range.getHistory()
+                        .hasTransactionAbove(fetch.token(), fetch.after().micros())) {
             sendApplied(
                     sender,
                     range,

@@ -47,6 +47,12 @@ final class Peer {
         this.roundTrip = roundTrip;
     }
 
+    /** Whether the peer sheds its clients, or has stopped reporting although it is pinged, as one does that restarts. */
+    boolean avoidsClients(long nowMicros) {
+        return report != null
+                && (nowMicros < reportExpiryMicros ? !report.load().isServing() : lastPingMicros > reportExpiryMicros);
+    }
+
     @Nullable
     HealthReport findReport(long nowMicros) {
         return nowMicros < reportExpiryMicros ? report : null;

@@ -241,9 +241,11 @@ public final class RoundTrips {
             return Long.MAX_VALUE - 1;
         }
         Peer peer = peers.getPeer(nodeId);
+        // The round trip of a peer that has just returned is that of its last run.
+        long penaltyMicros = peer.avoidsClients(scheduler.getNowMicros()) ? minTimeoutMicros : 0;
         return peer.window.isFull()
                 ? Long.MAX_VALUE - 2
-                : Math.max(peer.roundTrip.getExpectedMicros(), getOverdueMicros(peer));
+                : Math.max(peer.roundTrip.getExpectedMicros(), getOverdueMicros(peer)) + penaltyMicros;
     }
 
     /** The age of a ping that has timed out, or 0. A resumed peer responds to its backlog long before a sample shows that. */

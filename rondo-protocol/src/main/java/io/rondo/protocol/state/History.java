@@ -65,6 +65,11 @@ public final class History {
         return positions.subList(countBelow(Math.min(fromMicros, toMicros)), countBelow(toMicros));
     }
 
+    /** Whether {@code token} has a transaction above {@code micros} here. */
+    public boolean hasTransactionAbove(long token, long micros) {
+        return tokens.subList(countBelow(micros + 1), tokens.size()).lastIndexOf(token) >= 0;
+    }
+
     /** Forgets the transactions below {@code micros}. */
     public void raiseFloor(long micros) {
         floorMicros = Math.max(floorMicros, micros);
