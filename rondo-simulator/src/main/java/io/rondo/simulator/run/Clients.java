@@ -8,6 +8,7 @@ import io.rondo.simulator.cluster.Cluster;
 import io.rondo.simulator.cluster.EngineLoop;
 import io.rondo.simulator.cluster.NodeProcess;
 import io.rondo.simulator.core.Environment;
+import io.rondo.simulator.core.Parameters;
 import io.rondo.simulator.core.SeededRandom;
 import io.rondo.simulator.workload.History;
 import io.rondo.simulator.workload.Operation;
@@ -22,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Sends operations to engines and records the answers. */
 public final class Clients {
+    private static final int MAX_PURCHASES_PER_BURST = 16;
+
     private final Cluster cluster;
     private final Environment environment;
     private final History history;
@@ -71,6 +74,13 @@ public final class Clients {
         for (int index = 0; index < clientCount; index++) {
             runClient(generator, durationMicros * clientCount / operationCount);
         }
+        // Only a cluster with several replica sets gives a transaction an anchor.
+        Parameters parameters = environment.parameters();
+        if (parameters.nodeCount() > parameters.replicationFactor()
+                && parameters.tokens().size() > 2
+                && environment.random().nextBoolean()) {
+            runDrop(generator, durationMicros * MAX_PURCHASES_PER_BURST / operationCount);
+        }
     }
 
     public void stop() {
@@ -93,6 +103,24 @@ public final class Clients {
             if (isRunning) {
                 sendRandomOperation(generator, () -> runClient(generator, intervalMicros), 4 * intervalMicros);
             }
+        });
+    }
+
+    /** Sends one event loop at a time a burst of purchases, which it runs as a batch with an anchor. */
+    private void runDrop(RequestGenerator generator, long intervalMicros) {
+        SeededRandom random = environment.random();
+        environment.queue().schedule(random.nextLong(2 * intervalMicros), () -> {
+            if (!isRunning) {
+                return;
+            }
+            List<NodeProcess> processes = cluster.getServingProcesses();
+            if (!processes.isEmpty()) {
+                EngineLoop loop = random.choose(random.choose(processes).getLoops());
+                for (int count = random.nextInt(2, MAX_PURCHASES_PER_BURST + 1); count > 0; count--) {
+                    send(generator.startPurchase(), loop, () -> {});
+                }
+            }
+            runDrop(generator, intervalMicros);
         });
     }
 

@@ -47,6 +47,15 @@ public final class RequestGenerator {
         return history.startCommand(statements);
     }
 
+    /** Starts a command on the first token and on one or more others, of which there are at least two. */
+    public Operation startPurchase() {
+        List<Statement> statements = new ArrayList<>(List.of(createStatement(tokens.getFirst())));
+        do {
+            statements.add(createStatement(random.choose(tokens.subList(1, tokens.size()))));
+        } while (statements.size() < 4 && random.nextChance(0.1));
+        return history.startCommand(statements);
+    }
+
     private Statement createStatement(long token) {
         Statement.Kind kind = random.choose(kinds);
         int rowIndex = (int) random.nextLogUniform(1, TestRows.ROW_COUNT - 1);
