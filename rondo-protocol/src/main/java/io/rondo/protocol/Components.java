@@ -22,6 +22,7 @@ import io.rondo.protocol.coordinator.Coordinator;
 import io.rondo.protocol.coordinator.ForwardedCommandHandler;
 import io.rondo.protocol.execution.Executor;
 import io.rondo.protocol.execution.GarbageRemoval;
+import io.rondo.protocol.execution.InputSource;
 import io.rondo.protocol.execution.OutcomeReplicator;
 import io.rondo.protocol.execution.RowSource;
 import io.rondo.protocol.host.Host;
@@ -114,6 +115,7 @@ final class Components {
     final Learner learner;
     final RowDamage rowDamage;
     final RowSource rowSource;
+    final InputSource inputSource;
     final OutcomeReplicator replicator;
     final Executor executor;
     final Resolver resolver;
@@ -297,6 +299,7 @@ final class Components {
                 host.largeRowTokens(),
                 host.expiryRules(),
                 new GarbageRemoval(host.expiryRules(), this::submitLater));
+        inputSource = new InputSource(self, ring, scheduler, outbox, state, rowDamage, rowSource);
         reader = new Reader(
                 self,
                 rowDamage,

@@ -28,6 +28,7 @@ import io.rondo.protocol.message.ForwardedCommands;
 import io.rondo.protocol.message.ForwardedRead;
 import io.rondo.protocol.message.ForwardedResult;
 import io.rondo.protocol.message.HealthReport;
+import io.rondo.protocol.message.Inputs;
 import io.rondo.protocol.message.Invalidate;
 import io.rondo.protocol.message.Message;
 import io.rondo.protocol.message.NewerEpoch;
@@ -49,6 +50,7 @@ import io.rondo.protocol.message.ProposalQuery;
 import io.rondo.protocol.message.ProposalReport;
 import io.rondo.protocol.message.ReadCommandRows;
 import io.rondo.protocol.message.ReadEarly;
+import io.rondo.protocol.message.ReadInputs;
 import io.rondo.protocol.message.ReadRefusal;
 import io.rondo.protocol.message.ReadRows;
 import io.rondo.protocol.message.Recover;
@@ -163,6 +165,10 @@ final class Dispatcher {
                 components.rowSource.onReadRows(sender, readRows, Program.ALL_COMMANDS, Command.UNLIMITED_INPUT);
             }
             case ReadEarly read -> components.rowSource.onReadEarly(sender, read);
+            case ReadInputs read -> {
+                read.listOrderedReads().forEach(element -> components.acceptor.reportBlockedRead(sender, element));
+                components.inputSource.onRequest(read);
+            }
             case ReadCommandRows read ->
                 components.rowSource.onReadRows(sender, read.request(), read.commandIndex(), read.maxBytes());
             case OutcomeQuery query -> {
@@ -228,6 +234,7 @@ final class Dispatcher {
                 components.resolver.onAccepted(sender, accepted);
             }
             case Rows rows -> components.executor.onRows(rows, Program.ALL_COMMANDS, false);
+            case Inputs inputs -> components.coordinator.onInputs(inputs);
             case CommandRows reply ->
                 components.executor.onRows(reply.rows(), reply.commandIndex(), reply.isOversized());
             case RowsTooLarge reply -> components.executor.onRowsTooLarge(reply.id());

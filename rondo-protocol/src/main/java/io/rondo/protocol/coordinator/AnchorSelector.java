@@ -1,11 +1,8 @@
 package io.rondo.protocol.coordinator;
 
 import io.rondo.protocol.Settings;
-import io.rondo.protocol.ring.Ring;
 import io.rondo.protocol.runtime.Scheduler;
-import io.rondo.protocol.txn.Definition;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
-import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
 
@@ -22,7 +19,6 @@ final class AnchorSelector {
     private static final int MAX_COMMANDS_PER_USE = 16;
 
     private final Settings settings;
-    private final Ring ring;
     private final Scheduler scheduler;
 
     // The number of commands on each token and in all, in the current counting interval and in the one before.
@@ -32,17 +28,13 @@ final class AnchorSelector {
     private int previousCommandCount;
     private long intervalEndMicros;
 
-    AnchorSelector(Settings settings, Ring ring, Scheduler scheduler) {
+    AnchorSelector(Settings settings, Scheduler scheduler) {
         this.settings = settings;
-        this.ring = ring;
         this.scheduler = scheduler;
     }
 
-    /** Counts the commands of {@code batch}, and returns the {@link Definition#anchorIndex} of their transaction on {@code tokens}. */
-    int selectAnchorIndex(long[] tokens, List<Request> batch) {
-        if (tokens.length == 1 || !ring.getFeatureLevel().supportsRelease07() || hasOneReplicaSet(tokens[0])) {
-            return Definition.NO_ANCHOR;
-        }
+    /** Counts the multi-token commands of {@code batch}. Returns the anchor that they need, or else {@code homeToken}, if all have it. */
+    OptionalLong selectAnchorToken(List<Request> batch, OptionalLong homeToken) {
         startIntervalIfDue();
         commandCount += batch.size();
         for (Request request : batch) {
@@ -50,16 +42,19 @@ final class AnchorSelector {
                 useCounts.addTo(token, 1);
             }
         }
-        int anchorIndex = Definition.NO_ANCHOR;
-        int anchorUseCount = 0;
         for (Request request : batch) {
             OptionalLong token = findAnchorToken(request);
-            if (token.isPresent() && getUseCount(token.getAsLong()) > anchorUseCount) {
-                anchorUseCount = getUseCount(token.getAsLong());
-                anchorIndex = Arrays.binarySearch(tokens, token.getAsLong());
+            if (isInEveryCommand(token, batch)) {
+                return token;
+            } else if (token.isPresent()) {
+                break;
             }
         }
-        return anchorIndex;
+        return isInEveryCommand(homeToken, batch) ? homeToken : OptionalLong.empty();
+    }
+
+    private static boolean isInEveryCommand(OptionalLong token, List<Request> batch) {
+        return token.isPresent() && Request.allHaveToken(batch, token.getAsLong());
     }
 
     /** The token that {@code request} needs as the anchor of its transaction, by the commands counted so far. */
@@ -81,11 +76,6 @@ final class AnchorSelector {
                         && maxUseCount / Math.max(1, minUseCount) >= settings.anchorUseRatio()
                 ? OptionalLong.of(busiestToken)
                 : OptionalLong.empty();
-    }
-
-    /** Whether every node replicates {@code token}, so that no range can fail without it. */
-    private boolean hasOneReplicaSet(long token) {
-        return ring.getShards(ring.getRange(token)).voters().size() == ring.getMemberCount();
     }
 
     private int getUseCount(long token) {

@@ -57,13 +57,11 @@ final class BatchBuilder {
                 + tokens.size() * MICROS_PER_TOKEN;
     }
 
-    boolean hasReplicaSetsOf(Request request) {
-        return requests.isEmpty() || requests.getFirst().hasReplicaSetsOf(request);
-    }
-
-    /** A transaction has one anchor, whose outage would block the row of another drop in its batch. */
-    boolean acceptsAnchor(OptionalLong token) {
-        return token.isEmpty() || anchorToken.isEmpty() || token.equals(anchorToken);
+    /** Every command of a transaction with an anchor must have that token. */
+    boolean acceptsAnchor(Request request, OptionalLong requestAnchorToken) {
+        return anchorToken.isPresent()
+                ? request.hasToken(anchorToken.getAsLong())
+                : requestAnchorToken.isEmpty() || Request.allHaveToken(requests, requestAnchorToken.getAsLong());
     }
 
     void add(Request request, OptionalLong requestAnchorToken) {

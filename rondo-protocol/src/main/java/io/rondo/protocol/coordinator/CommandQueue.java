@@ -37,8 +37,8 @@ final class CommandQueue implements ProposalListener {
 
     private static final int MAX_IN_FLIGHT = 2;
 
-    /** The same for batches that share only the home token. Each waits for the slowest replica sets, but not for those of the others. */
-    private static final int MAX_PIPELINE_DEPTH = 8;
+    /** The same for batches whose commands all have one token. Later ones vote and read while the first has its turn on that token. */
+    private static final int MAX_PIPELINE_DEPTH = 4;
 
     enum Kind {
         /** The single-token commands of {@link #token}. */
@@ -66,16 +66,12 @@ final class CommandQueue implements ProposalListener {
     private int sharedChainCountdown;
 
     private boolean hasExecutedLast;
-    /** Whether a command has been left out of a batch for its replica sets. A transaction for each set is then too slow. */
-    private boolean isMixing;
-
-    /** Whether the last batch had no contended token but the home token, as in a drop. */
-    private boolean sharesOnlyHomeToken;
+    /** The token that all commands of a contended group's last batch have, as the purchases of a drop do. */
+    private OptionalLong sharedToken = OptionalLong.empty();
 
     /** Whether most waiting commands have proved to share other tokens with the transactions in flight. */
     private boolean isPipelineBlocked;
 
-    private int pipelineDepth = MAX_IN_FLIGHT;
     private boolean isFlushScheduled;
 
     CommandQueue(Batcher batcher, long token, Kind kind) {
@@ -108,8 +104,6 @@ final class CommandQueue implements ProposalListener {
             long durationMicros =
                     batcher.scheduler.getNowMicros() - inFlight.getLast().startMicros();
             batcher.conflicts.onExecutedAlone(outcome.tokens(), durationMicros - waitMicros, waitMicros);
-        } else if (kind == Kind.CONTENDED_GROUP) {
-            adjustPipelineDepth(batch, waitMicros);
         }
         finishTransaction(batch, true);
     }
@@ -151,21 +145,9 @@ final class CommandQueue implements ProposalListener {
         finishTransaction(batch, false);
     }
 
-    /** Overlapping hides the time of the votes. A batch that waits longer than that after them shows that the chain is the limit. */
-    private void adjustPipelineDepth(List<Request> batch, long waitMicros) {
-        for (Proposed proposed : inFlight) {
-            if (proposed.batch() == batch) {
-                long voteMicros = batcher.scheduler.getNowMicros() - proposed.startMicros() - waitMicros;
-                pipelineDepth = Math.clamp(
-                        pipelineDepth + (waitMicros < voteMicros ? 1 : -1), MAX_IN_FLIGHT, MAX_PIPELINE_DEPTH);
-            }
-        }
-    }
-
     private void finishTransaction(List<Request> batch, boolean isExecuted) {
         hasExecutedLast = isExecuted;
         isPipelineBlocked = false;
-        pipelineDepth = isExecuted ? pipelineDepth : MAX_IN_FLIGHT;
         inFlight.removeIf(proposed -> proposed.batch() == batch);
         scheduleFlush();
     }
@@ -223,14 +205,16 @@ final class CommandQueue implements ProposalListener {
     }
 
     private void proposeBatch(BatchBuilder batch, long nowMicros) {
-        LongSet tokens = LongSets.emptySet();
-        if (kind == Kind.CONTENDED_GROUP) {
-            tokens = batch.getTokens();
-            long[] contendedTokens = batcher.contendedTokens.selectContended(tokens.toLongArray());
-            sharesOnlyHomeToken = contendedTokens.length == 1 && contendedTokens[0] == token;
+        boolean isGroup = kind == Kind.CONTENDED_GROUP;
+        OptionalLong anchorToken = kind == Kind.SINGLE_TOKEN
+                ? OptionalLong.empty()
+                : batcher.coordinator.anchors.selectAnchorToken(
+                        batch.getRequests(), isGroup ? OptionalLong.of(token) : OptionalLong.empty());
+        if (isGroup) {
+            sharedToken = anchorToken;
         }
-        inFlight.add(new Proposed(batch.getRequests(), tokens, nowMicros));
-        batcher.coordinator.propose(batch.getRequests(), this);
+        inFlight.add(new Proposed(batch.getRequests(), isGroup ? batch.getTokens() : LongSets.emptySet(), nowMicros));
+        batcher.coordinator.propose(batch.getRequests(), anchorToken, this);
     }
 
     /** A second transaction overlaps its commit with the first. Behind a chain that takes longer, it would only extend that. */
@@ -239,12 +223,12 @@ final class CommandQueue implements ProposalListener {
             return true;
         }
         boolean hasRoom =
-                isPipelined() ? inFlight.size() < pipelineDepth : inFlight.size() < MAX_IN_FLIGHT && !isWaitLong();
+                isPipelined() ? inFlight.size() < MAX_PIPELINE_DEPTH : inFlight.size() < MAX_IN_FLIGHT && !isWaitLong();
         return hasRoom && isWorthSecondTransaction();
     }
 
     private boolean isPipelined() {
-        return sharesOnlyHomeToken && !isPipelineBlocked;
+        return sharedToken.isPresent() && !isPipelineBlocked;
     }
 
     /** The tokens whose commands stay out of the next batch. In a pipeline, its rows would wait for an earlier outcome at other replicas. */
@@ -255,7 +239,7 @@ final class CommandQueue implements ProposalListener {
             return LongSets.emptySet();
         }
         LongSet tokens = collectTokensInFlight();
-        tokens.remove(token);
+        sharedToken.ifPresent(tokens::remove);
         return tokens;
     }
 
@@ -306,22 +290,22 @@ final class CommandQueue implements ProposalListener {
                 getBatchBudgetMicros(),
                 microsPerCommand);
 
-        boolean mayMix = kind != Kind.CONTENDED_GROUP || isMixing || hasBacklog();
         List<Request> excluded = new ArrayList<>(0);
-        while (!waiting.isEmpty() && batch.hasRoomFor(waiting.element())) {
+        while (!waiting.isEmpty()
+                && batch.hasRoomFor(waiting.element())
+                && excluded.size() < batcher.settings.maxBatchCommands()) {
             Request request = waiting.remove();
             OptionalLong anchorToken = batcher.coordinator.anchors.findAnchorToken(request);
+            if (request.hasAnyToken(excludedTokens) || !batch.acceptsAnchor(request, anchorToken)) {
+                excluded.add(request);
+                continue;
+            }
             Capacity.Turn turn = hasExecutedLast || request.hasWaited ? Capacity.Turn.GRANTED : Capacity.Turn.LAST;
             Bottleneck bottleneck = batcher.capacity.findWriteBottleneck(request.command, request.encoded.length, turn);
             if (request.schemaVersion < batcher.schemaFence.getAsLong()) {
                 request.fail(Failure.STALE_SCHEMA);
             } else if (bottleneck != null) {
                 batcher.admission.holdOrRefuse(request, bottleneck);
-            } else if (request.hasAnyToken(excludedTokens) || !batch.acceptsAnchor(anchorToken)) {
-                excluded.add(request);
-            } else if (!mayMix && !batch.hasReplicaSetsOf(request)) {
-                isMixing = true;
-                excluded.add(request);
             } else {
                 request.hasWaited = false;
                 request.leaseBytes();
@@ -331,11 +315,6 @@ final class CommandQueue implements ProposalListener {
         isPipelineBlocked |= excluded.size() > batch.getRequests().size();
         waiting.addAll(excluded);
         return batch;
-    }
-
-    /** A batch stalls as a whole, so commands that need different replica sets share one only if the queue would otherwise grow. */
-    private boolean hasBacklog() {
-        return isWaitLong() || getQueueMicros() >= batcher.settings.limits().longWaitMicros();
     }
 
     private long getQueueMicros() {

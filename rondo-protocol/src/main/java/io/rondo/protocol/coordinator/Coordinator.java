@@ -8,12 +8,14 @@ import io.rondo.protocol.execution.Program;
 import io.rondo.protocol.host.Observer;
 import io.rondo.protocol.message.Accepted;
 import io.rondo.protocol.message.Commit;
+import io.rondo.protocol.message.Inputs;
 import io.rondo.protocol.message.Invalidate;
 import io.rondo.protocol.message.Message;
 import io.rondo.protocol.message.Outcome;
 import io.rondo.protocol.message.ProposalQuery;
 import io.rondo.protocol.message.ProposalReport;
 import io.rondo.protocol.message.ProposalStatus;
+import io.rondo.protocol.message.PreAccept;
 import io.rondo.protocol.message.Refusal;
 import io.rondo.protocol.message.Vote;
 import io.rondo.protocol.recovery.Resolver;
@@ -34,12 +36,16 @@ import io.rondo.protocol.txn.TxnId;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 
-/** Proposes transactions, and passes each message about one to its {@link Proposal}. */
+/** Proposes transactions, and passes each message about one to its {@link ActiveProposal}. */
 public final class Coordinator {
+    private static final int MIN_TIMEOUTS_BEFORE_ABANDONING = 3;
+
     final Identity self;
     final Settings settings;
     final Ring ring;
@@ -55,7 +61,7 @@ public final class Coordinator {
     private final RestartHandshake handshake;
     final Capacity capacity;
     final AnchorSelector anchors;
-    private final Map<TxnId, Proposal> proposals = new HashMap<>();
+    private final Map<TxnId, ActiveProposal> proposals = new HashMap<>();
     /** The highest fence or watermark that a replica has reported, by range. It matters when this node's clock is behind. */
     private final Int2LongMap knownFencesMicros = new Int2LongOpenHashMap();
 
@@ -88,17 +94,35 @@ public final class Coordinator {
         this.capacity = capacity;
         this.executor = executor;
         this.resolver = resolver;
-        this.anchors = new AnchorSelector(settings, ring, scheduler);
+        this.anchors = new AnchorSelector(settings, scheduler);
     }
 
-    void propose(List<Request> batch, ProposalListener listener) {
+    static Program createProgram(List<Request> batch) {
         List<Command> commands = new ArrayList<>(batch.size());
-        List<byte[]> encoded = new ArrayList<>(batch.size());
-        for (Request request : batch) {
-            commands.add(request.command);
-            encoded.add(request.encoded);
+        for (int index = 0; index < batch.size(); index++) {
+            commands.add(batch.get(index).command);
         }
-        Program program = new Program(commands);
+        return new Program(commands);
+    }
+
+    /** The lowest schema version of the commands. */
+    static long getSchemaVersion(List<Request> batch) {
+        long schemaVersion = Command.ANY_SCHEMA_VERSION;
+        for (int index = 0; index < batch.size(); index++) {
+            schemaVersion = Math.min(schemaVersion, batch.get(index).schemaVersion);
+        }
+        return schemaVersion;
+    }
+
+    /** Whether an anchor is possible and useful. If every node replicates {@code token}, no range can fail or be slow without it. */
+    private boolean mayAnchor(long token) {
+        return ring.getFeatureLevel().supportsRelease08()
+                && ring.getShards(ring.getRange(token)).voters().size() < ring.getMemberCount();
+    }
+
+    /** @param anchorToken a token that every command has */
+    void propose(List<Request> batch, OptionalLong anchorToken, ProposalListener listener) {
+        Program program = createProgram(batch);
         long[] tokens = program.getTokens();
         boolean[] isMember = new boolean[tokens.length];
         long micros = Math.max(1, scheduler.getClusterMicros());
@@ -118,18 +142,50 @@ public final class Coordinator {
         }
         int epoch = ring.getEpoch(tokens);
         TxnId id = TxnId.create(micros, self.getNodeId(), self.getIncarnation(), epoch, self.createSequence());
+        if (anchorToken.isPresent() && mayAnchor(anchorToken.getAsLong())) {
+            int anchorIndex = Arrays.binarySearch(tokens, anchorToken.getAsLong());
+            proposeAnchored(
+                    Definition.createSliced(id.toSliced(), tokens, isMember, anchorIndex), program, batch, listener);
+        } else {
+            proposeUnanchored(id, isMember, program, batch, listener);
+        }
+        outbox.flushBatch(batch.size());
+    }
+
+    private void proposeAnchored(
+            Definition definition, Program program, List<Request> batch, ProposalListener listener) {
+        observer.onProposed(definition.id(), definition.tokens(), batch.size());
+        observer.onAnchored(definition.id(), definition.getAnchorToken());
+        PreAccept preAccept = new PreAccept(definition, new long[0], getSchemaVersion(batch));
+        AnchoredProposal proposal = new AnchoredProposal(this, preAccept, program, batch, listener);
+        proposals.put(definition.id(), proposal);
+        proposal.start();
+    }
+
+    private void proposeUnanchored(
+            TxnId id, boolean[] isMember, Program program, List<Request> batch, ProposalListener listener) {
+        long[] tokens = program.getTokens();
         observer.onProposed(id, tokens, batch.size());
+        List<byte[]> encoded = new ArrayList<>(batch.size());
+        for (int index = 0; index < batch.size(); index++) {
+            encoded.add(batch.get(index).encoded);
+        }
         boolean hasMixedReplicaSets =
                 tokens.length > 1 && batch.size() > 1 && !batch.stream().allMatch(batch.getFirst()::hasReplicaSetsOf);
-        int anchorIndex = anchors.selectAnchorIndex(tokens, batch);
-        if (anchorIndex != Definition.NO_ANCHOR) {
-            observer.onAnchored(id, tokens[anchorIndex]);
-        }
-        Proposal proposal = new Proposal(
-                this, new Definition(id, tokens, isMember, encoded, hasMixedReplicaSets, anchorIndex), batch, listener);
+        Definition definition =
+                new Definition(id, tokens, isMember, encoded, hasMixedReplicaSets, Definition.NO_ANCHOR);
+        Proposal proposal = new Proposal(this, definition, batch, listener);
         proposals.put(id, proposal);
         proposal.start(program);
-        outbox.flushBatch(batch.size());
+    }
+
+    /** A shorter silence is usually a queue at the peers, which invalidations and retries would lengthen. */
+    long getMinSilenceMicros() {
+        return MIN_TIMEOUTS_BEFORE_ABANDONING * settings.minRetryMicros();
+    }
+
+    void replace(TxnId id, ActiveProposal proposal) {
+        proposals.put(id, proposal);
     }
 
     void remove(TxnId id) {
@@ -140,29 +196,35 @@ public final class Coordinator {
     /** Answers after the syncs that proposals wait for, so a frozen disk confirms nothing. */
     public void onQuery(Address sender, ProposalQuery query) {
         outbox.runAfterPendingSync(() -> {
-            Proposal proposal = proposals.get(query.id());
-            ProposalStatus status = proposal == null ? ProposalStatus.ENDED : proposal.getStatus();
+            ActiveProposal proposal = proposals.get(query.id());
+            ProposalStatus status = proposal == null ? ProposalStatus.ENDED : proposal.getStatus(query.token());
             boolean isReplicating = status == ProposalStatus.ENDED && executor.continueReplication(query.id());
             outbox.send(sender, new ProposalReport(query, isReplicating ? ProposalStatus.REPLICATING : status));
         });
     }
 
     public void onVote(Address sender, Vote vote) {
-        Proposal proposal = proposals.get(vote.id());
+        ActiveProposal proposal = proposals.get(vote.id());
         if (proposal != null) {
             proposal.onVote(sender.nodeId(), vote);
         }
     }
 
+    public void onInputs(Inputs inputs) {
+        if (proposals.get(inputs.id()) instanceof AnchoredProposal proposal) {
+            proposal.onInputs(inputs);
+        }
+    }
+
     public void onAccepted(Address sender, Accepted accepted) {
-        Proposal proposal = proposals.get(accepted.id());
+        ActiveProposal proposal = proposals.get(accepted.id());
         if (proposal != null) {
             proposal.onAccepted(sender.nodeId(), accepted);
         }
     }
 
     public void onStored(Address sender, TxnId id, long[] tokens) {
-        Proposal proposal = proposals.get(id);
+        ActiveProposal proposal = proposals.get(id);
         if (proposal != null) {
             proposal.onStored(sender.nodeId(), tokens);
         }
@@ -185,7 +247,7 @@ public final class Coordinator {
             scheduler.schedule(
                     settings.getProposalLifetimeMicros(), () -> knownFencesMicros.remove(range, fenceMicros));
         }
-        Proposal proposal = proposals.get(refusal.id());
+        ActiveProposal proposal = proposals.get(refusal.id());
         if (proposal != null) {
             proposal.onRefusal(sender.nodeId(), refusal);
         }
@@ -193,12 +255,15 @@ public final class Coordinator {
 
     /** Handles a {@link Commit}, {@link Invalidate} or {@link Outcome}, whoever made it. */
     public void onDecision(Address sender, Message.ForTransaction decision) {
-        Proposal proposal = decision.id().getNodeId() == self.getNodeId() ? proposals.get(decision.id()) : null;
+        ActiveProposal proposal = decision.id().getNodeId() == self.getNodeId() ? proposals.get(decision.id()) : null;
         if (proposal != null) {
             proposal.onDecision(decision);
         }
         // With one token, this is the synced answer to a fetch, or a decision of that token's own majority.
-        if (proposal != null && decision instanceof Invalidate && decision.tokens().length == 1) {
+        if (proposal != null
+                && decision instanceof Invalidate
+                && decision.tokens().length == 1
+                && !decision.id().isSliced()) {
             onStored(sender, decision.id(), decision.tokens());
         }
     }

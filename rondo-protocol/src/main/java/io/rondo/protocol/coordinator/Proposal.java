@@ -3,18 +3,15 @@ package io.rondo.protocol.coordinator;
 import static io.rondo.protocol.Invariants.checkState;
 import static java.util.Objects.requireNonNull;
 
-import io.rondo.protocol.api.Command;
 import io.rondo.protocol.execution.Program;
 import io.rondo.protocol.host.Event;
 import io.rondo.protocol.message.Accept;
 import io.rondo.protocol.message.Accepted;
 import io.rondo.protocol.message.Commit;
-import io.rondo.protocol.message.Invalidate;
 import io.rondo.protocol.message.Message;
 import io.rondo.protocol.message.PreAccept;
 import io.rondo.protocol.message.ProposalStatus;
 import io.rondo.protocol.message.Refusal;
-import io.rondo.protocol.message.StoreOutcome;
 import io.rondo.protocol.message.Vote;
 import io.rondo.protocol.recovery.AcceptRound;
 import io.rondo.protocol.ring.NodeSet;
@@ -31,10 +28,8 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** One attempt to commit a batch, from {@link PreAccept} until the clients can be answered. */
-final class Proposal {
-    private static final int MIN_TIMEOUTS_BEFORE_ABANDONING = 3;
-
+/** One attempt to commit a batch without an anchor, from {@link PreAccept} until the clients can be answered. */
+final class Proposal implements ActiveProposal {
     private final Coordinator coordinator;
     private final Definition definition;
     private final TxnId id;
@@ -90,23 +85,20 @@ final class Proposal {
             voters = voters.union(element.voters());
         }
         coordinator.outbox.sendToEach(
-                voters, needsOwnVote(), new PreAccept(definition, readerNodeIds, getSchemaVersion()));
+                voters, needsOwnVote(), new PreAccept(definition, readerNodeIds, Coordinator.getSchemaVersion(batch)));
         scheduleTimeout();
     }
 
-    void onVote(int nodeId, Vote vote) {
+    @Override
+    public void onVote(int nodeId, Vote vote) {
         votes.addVote(nodeId, vote);
         evaluateVotes();
     }
 
-    void onRefusal(int nodeId, Refusal refusal) {
-        if (phase == ProposalPhase.ORDERED && refusal.reason() instanceof Refusal.Blocked) {
-            coordinator.capacity.recordRefusal(refusal);
-            abandon();
-        } else if (phase == ProposalPhase.DECIDED && refusal.reason() instanceof Refusal.Blocked) {
+    @Override
+    public void onRefusal(int nodeId, Refusal refusal) {
+        if (phase == ProposalPhase.DECIDED && refusal.reason() instanceof Refusal.Blocked) {
             isReadBlocked |= coordinator.executor.isExecuting(id);
-        } else if (phase == ProposalPhase.PROPOSING_OUTCOME && refusal.ballot().isZero()) {
-            return;
         }
         int index = votes.addRefusal(nodeId, refusal.token());
         if (index >= 0) {
@@ -126,7 +118,8 @@ final class Proposal {
         }
     }
 
-    void onAccepted(int nodeId, Accepted accepted) {
+    @Override
+    public void onAccepted(int nodeId, Accepted accepted) {
         if (acceptRound != null && isUndecided()) {
             Message.ForTransaction decision = acceptRound.countAcceptance(nodeId, accepted);
             if (decision != null) {
@@ -137,7 +130,8 @@ final class Proposal {
     }
 
     /** Stops counting votes for good. */
-    void onDecision(Message.ForTransaction decision) {
+    @Override
+    public void onDecision(Message.ForTransaction decision) {
         if (commitMicros == 0) {
             commitMicros = coordinator.scheduler.getNowMicros();
         }
@@ -145,12 +139,13 @@ final class Proposal {
         results.onDecision(decision, coordinator.scheduler.getNowMicros() - commitMicros);
     }
 
-    /** Notes that {@code nodeId} has synced the outcome or the invalidation on {@code tokens}. */
-    void onStored(int nodeId, long[] tokens) {
+    @Override
+    public void onStored(int nodeId, long[] tokens) {
         results.onStored(nodeId, tokens);
     }
 
-    void discardReplies(int nodeId) {
+    @Override
+    public void discardReplies(int nodeId) {
         votes.discardVotes(nodeId);
         results.discardReplies(nodeId);
         if (acceptRound != null) {
@@ -158,7 +153,8 @@ final class Proposal {
         }
     }
 
-    ProposalStatus getStatus() {
+    @Override
+    public ProposalStatus getStatus(long token) {
         if (phase == ProposalPhase.DECIDED && !coordinator.executor.isExecuting(id)) {
             return ProposalStatus.ENDED;
         } else if (isReadBlocked || !votes.holdsOnEveryToken(this::hasLiveMajority)) {
@@ -182,18 +178,10 @@ final class Proposal {
     }
 
     private void resendPreAccept() {
-        PreAccept request = new PreAccept(definition, new long[0], getSchemaVersion());
+        PreAccept request = new PreAccept(definition, new long[0], Coordinator.getSchemaVersion(batch));
         if (retry.resend(getMissingVoters(), request)) {
             votes.clearRefusals();
         }
-    }
-
-    private long getSchemaVersion() {
-        long schemaVersion = Command.ANY_SCHEMA_VERSION;
-        for (int index = 0; index < batch.size(); index++) {
-            schemaVersion = Math.min(schemaVersion, batch.get(index).schemaVersion);
-        }
-        return schemaVersion;
     }
 
     private void countOwnVotes() {
@@ -237,7 +225,6 @@ final class Proposal {
         }
         // Eviction erases a promise, so it also ends the quorum path.
         boolean mayUseQuorumPath = txn != null
-                && !definition.hasAnchor()
                 && txn.getEntries().length > 0
                 && !txn.isDecided()
                 && txn.getPromised().isZero();
@@ -254,36 +241,9 @@ final class Proposal {
         }
     }
 
-    /** A transaction with an anchor needs no round for this, because only its coordinator can produce an outcome. */
     private void abandon() {
         coordinator.observer.countEvent(Event.PROPOSAL_ABANDONED);
-        if (definition.hasAnchor()) {
-            advanceTo(ProposalPhase.INVALIDATING);
-            acceptRound = null;
-            coordinator.executor.cancel(id);
-            // After the loss of the anchor, a recovery may commit the transaction to drop its commands.
-            if (!coordinator.ring.predatesLoss(id, definition.getAnchorToken())) {
-                coordinator.outbox.deliverDecision(new Invalidate(id, definition.tokens()));
-            }
-        } else {
-            sendAccept(ProposalPhase.INVALIDATING, Acceptance.INVALID);
-        }
-    }
-
-    private void proposeOutcome(StoreOutcome outcome) {
-        if (phase != ProposalPhase.ORDERED) {
-            return;
-        }
-        advanceTo(ProposalPhase.PROPOSING_OUTCOME);
-        coordinator.observer.countEvent(Event.OUTCOME_PROPOSED);
-        isRefusedPermanently = false;
-        acceptRound = AcceptRound.createForAnchor(
-                coordinator.outbox,
-                coordinator.ring,
-                definition,
-                new Acceptance(Ballot.OUTCOME, outcome.micros(), outcome.encode()));
-        restartTimeout();
-        acceptRound.send();
+        sendAccept(ProposalPhase.INVALIDATING, Acceptance.INVALID);
     }
 
     void restartTimeout() {
@@ -343,15 +303,7 @@ final class Proposal {
         }
         coordinator.outbox.deliverDecision(decision);
         if (decision instanceof Commit commit) {
-            if (definition.hasAnchor()) {
-                advanceTo(ProposalPhase.ORDERED);
-                acceptRound = null;
-                commitMicros = coordinator.scheduler.getNowMicros();
-                coordinator.executor.executeAnchored(commit, this::proposeOutcome);
-            }
             coordinator.scheduler.runNext(() -> announceIfExecuting(commit));
-        } else if (decision instanceof StoreOutcome outcome) {
-            coordinator.executor.replicateOutcome(outcome);
         }
     }
 
@@ -364,14 +316,6 @@ final class Proposal {
     }
 
     private void onTimeout() {
-        if (definition.hasAnchor()
-                && phase.compareTo(ProposalPhase.ORDERED) <= 0
-                && (results.getRemainingMicros() <= 0
-                        || (blocksLiveToken() && !votes.holdsOnEveryToken(this::hasLiveMajority)))) {
-            abandon();
-            scheduleTimeout();
-            return;
-        }
         results.expireRequestsIfDue();
         if (phase == ProposalPhase.VOTING && results.hasTimedOut() && shards.length > 1) {
             abandon(); // Its commit would delay other requests on all its tokens.
@@ -390,8 +334,7 @@ final class Proposal {
             return;
         }
         scheduleTimeout();
-        if (!definition.hasAnchor()
-                && !hasLiveMajority
+        if (!hasLiveMajority
                 && blocksLiveToken()
                 && (phase == ProposalPhase.ACCEPTING || phase == ProposalPhase.INVALIDATING)) {
             // Ballot zero is spent or preempted, and waiting would block the tokens that are still available.
@@ -443,11 +386,9 @@ final class Proposal {
         return phase != ProposalPhase.DECIDED && phase != ProposalPhase.FINISHED;
     }
 
-    /** A short silence is usually a queue at the peers, which invalidations and retries would lengthen. */
     private boolean blocksLiveToken() {
         return shards.length > 1
-                && coordinator.scheduler.getNowMicros() - startMicros
-                        >= MIN_TIMEOUTS_BEFORE_ABANDONING * coordinator.settings.minRetryMicros()
+                && coordinator.scheduler.getNowMicros() - startMicros >= coordinator.getMinSilenceMicros()
                 && !votes.holdsOnEveryToken(index -> !hasLiveMajority(index));
     }
 

@@ -4,7 +4,7 @@ import io.rondo.protocol.host.Event;
 import io.rondo.protocol.message.Outcome;
 import java.util.List;
 
-/** Learns of the end of the transaction from the first three calls, and afterwards gets each request once in {@link #onResults}. */
+/** Learns of the end of the transaction from the first three calls, and gets each unanswered request back once in {@link #onResults}. */
 interface ProposalListener {
     /** {@code waitMicros} have passed since the commit. */
     void onExecuted(List<Request> batch, Outcome outcome, long waitMicros);

@@ -7,10 +7,6 @@ enum ProposalPhase {
     SYNCING_COMMIT,
     /** An {@code Accept} for a timestamp is out. A unanimous vote may still come first. */
     ACCEPTING,
-    /** A transaction with an anchor is being executed. Until its outcome leaves, nobody else can commit it. */
-    ORDERED,
-    /** An {@code Accept} for that outcome is out. */
-    PROPOSING_OUTCOME,
     /** This proposal will never commit the transaction, although a recovery may. */
     INVALIDATING,
     DECIDED,
@@ -18,8 +14,8 @@ enum ProposalPhase {
 
     boolean canAdvanceTo(ProposalPhase next) {
         return switch (this) {
-            case VOTING, ACCEPTING, ORDERED -> next.compareTo(this) > 0;
-            case SYNCING_COMMIT, PROPOSING_OUTCOME -> next == DECIDED || next == FINISHED;
+            case VOTING, ACCEPTING -> next.compareTo(this) > 0;
+            case SYNCING_COMMIT -> next == DECIDED || next == FINISHED;
             case INVALIDATING, DECIDED -> next.compareTo(this) >= 0;
             case FINISHED -> false;
         };

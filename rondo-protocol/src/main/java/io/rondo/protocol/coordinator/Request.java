@@ -9,9 +9,11 @@ import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.ring.Shards;
 import io.rondo.protocol.row.Span;
 import io.rondo.protocol.runtime.Scheduler;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +37,10 @@ final class Request implements Waiter {
     final long arrivalMicros;
     final long deadlineMicros;
     boolean isRetry;
+
+    /** How often an {@link AnchoredProposal} has omitted the command. */
+    int omissionCount;
+
     boolean isAnswered;
     /** Whether its turn has come in the queue of a bottleneck, and it has not been proposed since. */
     boolean hasWaited;
@@ -145,6 +151,14 @@ final class Request implements Waiter {
             }
         }
         return false;
+    }
+
+    boolean hasToken(long token) {
+        return LongArrayList.wrap(command.getTokens()).contains(token);
+    }
+
+    static boolean allHaveToken(List<Request> requests, long token) {
+        return requests.stream().allMatch(request -> request.hasToken(token));
     }
 
     boolean hasAnyToken(LongSet tokens) {

@@ -26,7 +26,7 @@ final class ResultDelivery {
     private List<Request> lostInputRequests = List.of();
 
     /** When the next request times out or, once all have, when the proposal ends. */
-    private long deadlineMicros = Long.MAX_VALUE;
+    private long deadlineMicros;
 
     private boolean hasTimedOut;
 
@@ -46,9 +46,32 @@ final class ResultDelivery {
         this.durabilityWait = definition.hasMixedReplicaSets()
                 ? new DurabilityWait(coordinator.outbox, definition, shards, batch)
                 : null;
-        for (int index = 0; index < batch.size(); index++) {
-            deadlineMicros = Math.min(deadlineMicros, batch.get(index).getTimeoutMicros());
+        this.deadlineMicros = getEarliestTimeoutMicros(batch);
+    }
+
+    static long getEarliestTimeoutMicros(List<Request> requests) {
+        long micros = Long.MAX_VALUE;
+        for (int index = 0; index < requests.size(); index++) {
+            micros = Math.min(micros, requests.get(index).getTimeoutMicros());
         }
+        return micros;
+    }
+
+    /**
+     * Reports the {@code requests} that have timed out, and returns the next timeout, or {@link Long#MAX_VALUE}. Requests that are within a
+     * hundredth of their timeout expire too, which bounds the number of these calls.
+     */
+    static long expireRequests(Coordinator coordinator, List<Request> requests, ProposalListener listener) {
+        long limitMicros = coordinator.scheduler.getNowMicros() + coordinator.settings.requestTimeoutMicros() / 100;
+        long nextMicros = Long.MAX_VALUE;
+        for (Request request : requests) {
+            if (request.getTimeoutMicros() > limitMicros) {
+                nextMicros = Math.min(nextMicros, request.getTimeoutMicros());
+            } else if (!request.isAnswered) {
+                listener.onTimeout(request);
+            }
+        }
+        return nextMicros;
     }
 
     void setPath(Event commitPath) {
@@ -121,22 +144,11 @@ final class ResultDelivery {
         releaseStoredRequests();
     }
 
-    /** Requests that are within a hundredth of their timeout expire too, which bounds the number of these calls. */
     void expireRequestsIfDue() {
-        if (hasTimedOut || getRemainingMicros() > 0) {
-            return;
-        }
-        long timeoutMicros = coordinator.settings.requestTimeoutMicros();
-        long nowMicros = coordinator.scheduler.getNowMicros();
-        deadlineMicros = startMicros + coordinator.settings.getProposalLifetimeMicros();
-        hasTimedOut = true;
-        for (Request request : getHeldRequests()) {
-            if (request.getTimeoutMicros() - nowMicros > timeoutMicros / 100) {
-                deadlineMicros = Math.min(deadlineMicros, request.getTimeoutMicros());
-                hasTimedOut = false;
-            } else if (!request.isAnswered) {
-                listener.onTimeout(request);
-            }
+        if (!hasTimedOut && getRemainingMicros() <= 0) {
+            long nextMicros = expireRequests(coordinator, getHeldRequests(), listener);
+            hasTimedOut = nextMicros == Long.MAX_VALUE;
+            deadlineMicros = Math.min(nextMicros, startMicros + coordinator.settings.getProposalLifetimeMicros());
         }
     }
 
@@ -153,9 +165,6 @@ final class ResultDelivery {
             proposal.finish();
             deliverResults(batch, results);
             return;
-        }
-        if (definition.hasAnchor() && decision instanceof Outcome) {
-            durabilityWait.markStored(definition.getAnchorToken());
         }
         durabilityWait.start(decision);
         proposal.restartTimeout();

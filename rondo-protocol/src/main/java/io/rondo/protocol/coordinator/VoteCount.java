@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
-/** The votes and refusals that one {@link Proposal} has received, and the quorums that they form. It reads no clock. */
+/** The votes and refusals that one proposal has received, and the quorums that they form. It reads no clock. */
 final class VoteCount {
     private final Definition definition;
     private final Shards[] shards;
@@ -55,15 +55,20 @@ final class VoteCount {
 
     void addVote(int nodeId, Vote vote) {
         for (int voteIndex = 0; voteIndex < vote.votes().size(); voteIndex++) {
-            Vote.TokenVote tokenVote = vote.votes().get(voteIndex);
-            int index = voted.add(tokenVote.token(), nodeId);
-            if (index >= 0 && tokenVote.micros() == definition.id().micros()) {
-                votedYes.add(tokenVote.token(), nodeId);
-                dependencies[index] = dependencies[index].merge(tokenVote.dependencies());
-            } else if (index >= 0) {
-                highestMicros = Math.max(highestMicros, tokenVote.micros());
-            }
+            addTokenVote(nodeId, vote.votes().get(voteIndex));
         }
+    }
+
+    /** Returns the index of the token, or -1 if {@code nodeId} does not vote on it. */
+    int addTokenVote(int nodeId, Vote.TokenVote vote) {
+        int index = voted.add(vote.token(), nodeId);
+        if (index >= 0 && vote.micros() == definition.id().micros()) {
+            votedYes.add(vote.token(), nodeId);
+            dependencies[index] = dependencies[index].merge(vote.dependencies());
+        } else if (index >= 0) {
+            highestMicros = Math.max(highestMicros, vote.micros());
+        }
+        return index;
     }
 
     /** Their dependencies and timestamps stay, since more dependencies and a higher timestamp are always safe. */
@@ -100,16 +105,29 @@ final class VoteCount {
         return highestMicros;
     }
 
-    /** Closes the dependencies of the coordinator's own votes. */
     Commit createFastCommit() {
         for (int index = 0; index < shards.length; index++) {
-            TokenEntry entry = memberEntries[index];
-            if (entry != null) {
-                dependencies[index] = dependencies[index].merge(entry.closeMemberVote());
-            }
+            closeDependencies(index);
         }
-
         return new Commit(definition, definition.id().micros(), List.of(dependencies));
+    }
+
+    /** The dependencies of the yes votes on the token at {@code index}. Those of the coordinator's own vote can no longer grow. */
+    Dependencies closeDependencies(int index) {
+        TokenEntry entry = memberEntries[index];
+        if (entry != null) {
+            dependencies[index] = dependencies[index].merge(entry.closeMemberVote());
+        }
+        return dependencies[index];
+    }
+
+    int getVotedMask(int index) {
+        return voted.getMask(index);
+    }
+
+    /** Whether a majority has voted yes durably on the token at {@code index}. */
+    boolean hasYesMajority(int index) {
+        return shards[index].hasMajority(votedYes.getMask(index));
     }
 
     /** Whether every replica has voted yes durably. */
@@ -135,6 +153,11 @@ final class VoteCount {
         return shards[index].hasMajority(voted.getMask(index) | getAwaitedMask(index, liveMask));
     }
 
+    /** The same for a majority of yes votes. */
+    boolean isYesMajorityPossible(int index, int liveMask) {
+        return shards[index].hasMajority(votedYes.getMask(index) | getAwaitedMask(index, liveMask));
+    }
+
     /** The same for the yes votes of a fast path. */
     boolean isFastPathPossible(int index, int liveMask, boolean mayUseQuorumPath) {
         return shards[index].hasFastQuorum(
@@ -150,7 +173,7 @@ final class VoteCount {
         return true;
     }
 
-    private int getMemberBit(int index) {
+    int getMemberBit(int index) {
         return definition.isMember()[index] ? shards[index].getBit(coordinatorNodeId) : 0;
     }
 

@@ -142,7 +142,7 @@ final class Execution {
                     executor.state.onReadDelegated(tokens[index]);
                 }
             } else {
-                int nodeId = selectReader(tokens[index], shards[index], 0);
+                int nodeId = executor.selectReader(tokens[index], shards[index], 0);
                 readerNodeIds[index] = nodeId;
                 // If its rows do not come, it is probably catching up, and another replica is the better second choice.
                 triedMasks[index] = shards[index].getBit(nodeId);
@@ -204,9 +204,16 @@ final class Execution {
         }
     }
 
-    void startAnchored(Commit order, Consumer<StoreOutcome> outcomeProposer) {
+    /** {@code exactInputs} has the rows of each token. */
+    void startAnchored(Commit order, List<TokenRows> exactInputs, Consumer<StoreOutcome> outcomeProposer) {
         proposer = outcomeProposer;
-        start(order);
+        commit = order;
+        exactInputs.toArray(inputs);
+        if (exactInputs.stream().anyMatch(TokenRows::isTooLarge)) {
+            gatherRowsOfCommand(0);
+        } else {
+            evaluate(order);
+        }
     }
 
     void start(Commit decision) {
@@ -482,7 +489,7 @@ final class Execution {
         }
         Shards shards = executor.ring.getShards(executor.ring.getRange(token));
         int refusedMask = refusedMasks[index] | shards.getBit(nodeId);
-        if (refusedMask != refusedMasks[index] && selectReader(token, shards, refusedMask) != 0) {
+        if (refusedMask != refusedMasks[index] && executor.selectReader(token, shards, refusedMask) != 0) {
             refusedMasks[index] = refusedMask;
             triedMasks[index] = refusedMask;
             requestRows(commit, index, true);
@@ -533,10 +540,10 @@ final class Execution {
                 && inputs[index] == null
                 && (!isReadable || (isRepeated && !rowSource.isAdvancing(token)))) {
             Shards shards = executor.ring.getShards(executor.ring.getRange(token));
-            if (selectReader(token, shards, triedMasks[index]) == 0) {
+            if (executor.selectReader(token, shards, triedMasks[index]) == 0) {
                 triedMasks[index] = 0;
             }
-            int nodeId = selectReader(token, shards, triedMasks[index]);
+            int nodeId = executor.selectReader(token, shards, triedMasks[index]);
             triedMasks[index] |= shards.getBit(nodeId);
             if (nodeId != 0) {
                 executor.observer.countEvent(Event.ROWS_REQUESTED);
@@ -547,14 +554,6 @@ final class Execution {
                                 : new ReadCommandRows(requestedIndex, maxBytes, request));
             }
         }
-    }
-
-    /** Another event loop of this node if it has the token, or else the nearest replica not in {@code triedMask}. */
-    private int selectReader(long token, Shards shards, int triedMask) {
-        boolean isOwnLoop = executor.self.ownsRange(executor.ring.getRange(token));
-        int untried = shards.getFullMask() & ~triedMask & ~(isOwnLoop ? shards.getBit(executor.self.getNodeId()) : 0);
-        int live = untried & executor.failureDetector.getLiveMask(shards);
-        return live == 0 ? 0 : executor.roundTrips.selectNearest(shards, live);
     }
 
     private void evaluate(Commit decision) {

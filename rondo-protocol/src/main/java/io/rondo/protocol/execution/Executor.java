@@ -25,6 +25,7 @@ import io.rondo.protocol.state.TxnState;
 import io.rondo.protocol.txn.TokenRows;
 import io.rondo.protocol.txn.TxnId;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
@@ -100,11 +101,11 @@ public final class Executor {
     }
 
     /** Executes this engine's transaction with an anchor, and passes its outcome to {@code proposer} instead of the replicas. */
-    public void executeAnchored(Commit order, Consumer<StoreOutcome> proposer) {
-        Execution execution = executions.get(order.id());
-        if (execution != null) {
-            execution.startAnchored(order, proposer);
-        }
+    public void executeAnchored(
+            Program program, Commit order, List<TokenRows> exactInputs, Consumer<StoreOutcome> proposer) {
+        Execution execution = new Execution(this, order.id(), program, Role.COORDINATOR);
+        executions.put(order.id(), execution);
+        execution.startAnchored(order, exactInputs, proposer);
     }
 
     /** Replicates an outcome that its anchor has accepted. */
@@ -195,6 +196,14 @@ public final class Executor {
         if (execution != null) {
             execution.stop();
         }
+    }
+
+    /** Another event loop of this node if it has the token, or else the nearest replica not in {@code triedMask}, or 0. */
+    int selectReader(long token, Shards shards, int triedMask) {
+        boolean isOwnLoop = self.ownsRange(ring.getRange(token));
+        int untried = shards.getFullMask() & ~triedMask & ~(isOwnLoop ? shards.getBit(self.getNodeId()) : 0);
+        int live = untried & failureDetector.getLiveMask(shards);
+        return live == 0 ? 0 : roundTrips.selectNearest(shards, live);
     }
 
     /** A coordinator without the rows needs a whole round trip for each link, through the queues of a busy replica. */

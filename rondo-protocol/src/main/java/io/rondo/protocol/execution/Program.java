@@ -59,7 +59,7 @@ public final class Program {
         return tokens;
     }
 
-    List<Span> getSpans(int tokenIndex) {
+    public List<Span> getSpans(int tokenIndex) {
         return spansByToken.get(tokenIndex);
     }
 

@@ -50,6 +50,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -277,6 +278,44 @@ public final class RowSource {
      * {@linkplain TokenRows#isTooLarge too large} exactly if they exceed {@code maxCommandBytes}.
      */
     void readExactly(ReadRows request, int commandIndex, long maxCommandBytes, Consumer<@Nullable TokenRows> consumer) {
+        readAfterDependencies(
+                request,
+                commandIndex == Program.ALL_COMMANDS,
+                (range, onRead) -> readInput(range, request, commandIndex, maxCommandBytes, onRead),
+                consumer);
+    }
+
+    /**
+     * The same for all commands, but rows above {@code maxBytes} are only reported as too large.
+     *
+     * @param isOrdered whether the dependencies are those of a majority. Otherwise, another transaction can be applied during the read.
+     */
+    void readSmallInput(ReadRows request, int maxBytes, boolean isOrdered, Consumer<@Nullable TokenRows> consumer) {
+        readAfterDependencies(
+                request,
+                true,
+                (range, onRead) -> {
+                    Timestamp label = state.getFrontier(range, request.token());
+                    readRows(
+                            request.id(),
+                            range,
+                            request.token(),
+                            request.spans(),
+                            maxBytes,
+                            rows -> onRead.accept(
+                                    rows != null && (isOrdered || rows.label().equals(label)) ? rows : null));
+                },
+                rows -> consumer.accept(
+                        rows != null && (rows.isTooLarge() || Row.countBytes(rows.rows()) > maxBytes)
+                                ? new TokenRows(rows.token(), rows.label(), List.of(), true)
+                                : rows));
+    }
+
+    private void readAfterDependencies(
+            ReadRows request,
+            boolean mayUsePrefetch,
+            BiConsumer<RangeState, Consumer<@Nullable TokenRows>> storageRead,
+            Consumer<@Nullable TokenRows> consumer) {
         long token = request.token();
         RangeState range = findReadableRange(token);
         Timestamp timestamp = request.id().toTimestamp(request.micros());
@@ -291,17 +330,17 @@ public final class RowSource {
             Prefetch prefetch = prefetchesByToken.getOrDefault(token, Map.of()).get(request.id());
             if (!isSatisfied) {
                 consumer.accept(null);
-            } else if (commandIndex == Program.ALL_COMMANDS && prefetch != null && prefetch.isValid()) {
+            } else if (mayUsePrefetch && prefetch != null && prefetch.isValid()) {
                 prefetch.readRows(rows -> {
                     if (rows == null) {
-                        readInput(range, request, commandIndex, maxCommandBytes, checkedConsumer);
+                        storageRead.accept(range, checkedConsumer);
                     } else {
                         checkedConsumer.accept(labelRows(
                                 range, token, createInputFilter(request.id()).filterRows(rows), false));
                     }
                 });
             } else {
-                readInput(range, request, commandIndex, maxCommandBytes, checkedConsumer);
+                storageRead.accept(range, checkedConsumer);
             }
         });
     }
@@ -411,7 +450,7 @@ public final class RowSource {
         return settings.maxInputBytes() / SMALL_INPUT_DIVISOR;
     }
 
-    private int getMaxEarlyBytes(int tokenCount) {
+    int getMaxEarlyBytes(int tokenCount) {
         return Math.min(getMaxSmallBytes(), getMaxBytesPerToken(tokenCount));
     }
 

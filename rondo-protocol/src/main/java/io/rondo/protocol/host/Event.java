@@ -10,6 +10,8 @@ public enum Event {
     COMMAND_RECOVERED,
     /** Client commands queued again because their transaction was invalidated. */
     COMMAND_RETRIED,
+    /** Those of them whose batch continued without them. */
+    COMMAND_OMITTED,
     /** A multi-token command was invalidated, because its votes showed a long chain. */
     COMMAND_YIELDED,
     /** A multi-token command joined the batches of contended commands. */
@@ -31,6 +33,8 @@ public enum Event {
     REQUEST_STALE_SCHEMA,
     COMMIT_UNANIMOUS,
     COMMIT_QUORUM,
+    /** A majority of yes votes has ordered a transaction with an anchor. */
+    COMMIT_MAJORITY,
     COMMIT_SLOW,
     /** A coordinator proposed to invalidate its own transaction. */
     PROPOSAL_ABANDONED,

@@ -33,6 +33,7 @@ public sealed interface Message permits Message.ForTokens, Message.ForRange, Mes
                     Sliceable,
                     ReadCommandRows,
                     ReadEarly,
+                    ReadInputs,
                     ReadRows,
                     Recover {
         TxnId id();
@@ -95,6 +96,7 @@ public sealed interface Message permits Message.ForTokens, Message.ForRange, Mes
                     CrashVectorEnvelope,
                     ForwardedResult,
                     HealthReport,
+                    Inputs,
                     DiskReport,
                     NewerEpoch,
                     NoOutcome,

@@ -81,7 +81,9 @@ public final class MessageCodec {
             new Type(PartQuery.class, PartQuery::readFrom),
             new Type(AnchorFinished.class, AnchorFinished::readFrom),
             new Type(ProposalQuery.class, ProposalQuery::readFrom),
-            new Type(ProposalReport.class, ProposalReport::readFrom));
+            new Type(ProposalReport.class, ProposalReport::readFrom),
+            new Type(ReadInputs.class, ReadInputs::readFrom),
+            new Type(Inputs.class, Inputs::readFrom));
 
     private static final ClassValue<Integer> TYPE_INDEXES = new ClassValue<>() {
         @Override

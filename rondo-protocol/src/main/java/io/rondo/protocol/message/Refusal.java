@@ -35,8 +35,8 @@ public record Refusal(TxnId id, Ballot ballot, long token, Reason reason) implem
     /** The replica has no memory for the range. Requires message version 5. */
     public record Full(long retryDelayMicros) implements Reason {}
 
-    /** These commands of the transaction read a row that all replicas have lost. */
-    public record LostInput(List<Integer> commandIndexes) implements Reason {}
+    /** These commands of the transaction, or these spans of a {@link ReadInputs.TokenRead}, read a row that all replicas have lost. */
+    public record LostInput(List<Integer> indexes) implements Reason {}
 
     @Override
     public void writeTo(ByteWriter buffer) {

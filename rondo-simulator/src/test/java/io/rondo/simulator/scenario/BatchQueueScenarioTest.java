@@ -11,10 +11,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.rondo.protocol.host.Event;
 import io.rondo.protocol.message.Message;
 import io.rondo.protocol.message.PreAccept;
+import io.rondo.protocol.message.Vote;
 import io.rondo.protocol.ring.NodeSet;
 import io.rondo.simulator.workload.Operation;
 import io.rondo.testing.KnownBug;
-import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -73,6 +73,21 @@ class BatchQueueScenarioTest {
         scenario.finish();
     }
 
+    /** All commands have the home token, which is therefore the anchor. */
+    @Test
+    void batchWithACommonTokenBlocksNoTokenOfALiveRange() {
+        scenario.refuseForwardedCommands();
+        Interception votes = scenario.block(ofType(Vote.class));
+        submitContendedWrites(TOKEN_A3, TOKEN_B);
+        submitContendedWrites(TOKEN_A3, TOKEN_A2);
+        crashAfterProposal(TOKEN_A2);
+        votes.remove();
+
+        scenario.awaitSuccess(scenario.read(1, TOKEN_A2));
+        scenario.awaitSuccess(scenario.read(1, TOKEN_A3));
+        scenario.finish();
+    }
+
     /** A transaction of node 6 has stalled token A3 for 150 ms. One command of the batch needs that token. */
     @Test
     void stalledTokenInvalidatesOnlyItsOwnCommandOfABatch() {
@@ -90,30 +105,38 @@ class BatchQueueScenarioTest {
         scenario.append(7, TOKEN_A, TOKEN_A3);
         writes.forEach(scenario::awaitAnswer);
 
+        assertThat(writes).allMatch(Operation::isSuccessful);
         assertThat(proposals.getPayloads())
                 .map(payload -> ((PreAccept) payload).tokens())
                 .contains(new long[] {TOKEN_A3, TOKEN_A2, TOKEN_A});
-        KnownBug.expectFailure(
-                "U222",
-                () -> assertThat(scenario.getEventCount(Event.COMMAND_RETRIED) - retriedCount)
-                        .isLessThanOrEqualTo(1));
+        assertThat(scenario.getEventCount(Event.COMMAND_RETRIED) - retriedCount).isLessThanOrEqualTo(1);
     }
 
-    /** Proposes batched writes of A and B, and of {@code healthyTokens}. Their coordinator and the replicas of B then crash. */
+    /**
+     * Proposes a batch of trades among A and two tokens of the range of B, which has no anchor, and batched writes of {@code healthyTokens}.
+     * Their coordinator and the replicas of B then crash.
+     */
     private void leaveStuckBatch(long... healthyTokens) {
         scenario.refuseForwardedCommands();
         scenario.block(packet -> packet.payload() instanceof PreAccept request
                 && request.definition().commands().size() == 1);
         Interception decisions = scenario.block(decisions());
         submitContendedWrites(TOKEN_A, TOKEN_B);
+        submitContendedWrites(TOKEN_B, TOKEN_B + 1);
+        submitContendedWrites(TOKEN_B + 1, TOKEN_A);
         submitContendedWrites(healthyTokens);
-        Interception healthyProposals = scenario.observe(packet ->
-                packet.payload() instanceof PreAccept request && Arrays.equals(request.tokens(), healthyTokens));
-        scenario.runUntil(healthyProposals::hasPackets);
-        scenario.runFor(MILLISECOND / 2);
-        IntStream.of(4, 5, 6, 7).forEach(scenario::crash);
+        crashAfterProposal(healthyTokens[0]);
         decisions.remove();
         assertThat(scenario.awaitAnswer(scenario.read(1, TOKEN_A))).isInstanceOf(Operation.Answer.Failed.class);
+    }
+
+    /** Crashes the coordinator and the replicas of B once a proposal with {@code token} has been voted on. */
+    private void crashAfterProposal(long token) {
+        Interception proposals = scenario.observe(packet -> packet.payload() instanceof PreAccept request
+                && request.definition().indexOf(token) >= 0);
+        scenario.runUntil(proposals::hasPackets);
+        scenario.runFor(MILLISECOND / 2);
+        IntStream.of(4, 5, 6, 7).forEach(scenario::crash);
     }
 
     private List<Operation> submitContendedWrites(long... tokens) {

@@ -71,8 +71,7 @@ class HotTokenScenarioTest {
                 .toList()
                 .forEach(scenario::awaitSuccess);
         assertThat(preAccepts.getPayloads().stream()
-                        .mapToInt(message ->
-                                ((PreAccept) message).definition().commands().size())
+                        .mapToInt(message -> ((PreAccept) message).tokens().length - 1)
                         .max()
                         .orElseThrow())
                 .isBetween(16, 100);

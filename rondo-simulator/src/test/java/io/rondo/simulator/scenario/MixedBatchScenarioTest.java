@@ -50,14 +50,6 @@ class MixedBatchScenarioTest {
         scenario.finish();
     }
 
-    @Test
-    void commandsWithoutABacklogAreNotMixed() {
-        scenario.awaitSuccess(submitBehindFirstBatch(MILLISECOND));
-
-        assertThat(listMixedBatches()).isEmpty();
-        scenario.finish();
-    }
-
     /** There are more groups of tokens than queues. */
     @Test
     void unconnectedCommandsOfABacklogAreNotMixed() {

@@ -1,0 +1,518 @@
+package io.rondo.protocol.coordinator;
+
+import io.rondo.protocol.message.ProposalStatus;
+import io.rondo.protocol.api.Failure;
+import io.rondo.protocol.execution.BatchInput;
+import io.rondo.protocol.execution.Program;
+import io.rondo.protocol.host.Event;
+import io.rondo.protocol.message.Accepted;
+import io.rondo.protocol.message.Commit;
+import io.rondo.protocol.message.Inputs;
+import io.rondo.protocol.message.Invalidate;
+import io.rondo.protocol.message.Message;
+import io.rondo.protocol.message.PreAccept;
+import io.rondo.protocol.message.Refusal;
+import io.rondo.protocol.message.StoreOutcome;
+import io.rondo.protocol.message.Vote;
+import io.rondo.protocol.ring.Shards;
+import io.rondo.protocol.row.Span;
+import io.rondo.protocol.runtime.Retransmitter;
+import io.rondo.protocol.runtime.Scheduler;
+import io.rondo.protocol.txn.Ballot;
+import io.rondo.protocol.txn.Definition;
+import io.rondo.protocol.txn.Dependencies;
+import io.rondo.protocol.txn.TxnId;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * One attempt to run commands that all have the same anchor token, until it has an outcome and an {@link OutcomeProposal} takes over. Only
+ * this engine can produce that outcome. So it omits each command with a token that is refused, outvoted or late, and retries it at once.
+ * Tokens are identified by their index in the definition. See journal/batch-omission.md.
+ */
+final class AnchoredProposal implements ActiveProposal, AnchoredOrder.Listener {
+    /** A token needs a vote and possibly a second read. */
+    private static final int MIN_TIMEOUTS_BEFORE_OMISSION = 2;
+
+    /** The limit doubles with each omission of a command, up to this or to {@code Limits.minStallMicros}. */
+    private static final int MAX_TIMEOUTS_BEFORE_OMISSION = 8;
+
+    private enum Phase {
+        PREPARING,
+        /** The included commands are chosen. Those that read on demand or have large rows take further round trips. */
+        EXECUTING,
+        FINISHED
+    }
+
+    private final Coordinator coordinator;
+    private final Definition definition;
+    private final TxnId id;
+    private final int anchorIndex;
+    private final Program program;
+    private final ProposalListener listener;
+    private final List<Request> batch;
+    private final Shards[] shards;
+    private final AnchoredOrder order;
+    private final BatchInput input;
+    private final Retransmitter.Retry retry;
+    private final long deadlineMicros;
+
+    /** For each token, the highest {@link Request#omissionCount} of its commands. */
+    private final int[] omissionCounts;
+
+    /** The tokens for which the execution still waits. */
+    private final BitSet awaitedIndexes = new BitSet();
+
+    /** The tokens that are ordered and have their rows. */
+    private final BitSet readyIndexes = new BitSet();
+
+    private final BitSet omittedIndexes = new BitSet();
+    private final BitSet unannouncedOmissions = new BitSet();
+
+    /** The tokens that the slow path has ordered, and whose replicas do not know that. */
+    private final BitSet unannouncedOrders = new BitSet();
+
+    private final BitSet announcedOrders = new BitSet();
+    private final List<Span> lostSpans = new ArrayList<>(0);
+
+    /** The requests that the listener has not received back. */
+    private List<Request> requests;
+
+    private Phase phase = Phase.PREPARING;
+    private Scheduler.Timer omissionTimer = Scheduler.Timer.NONE;
+    private long roundStartMicros;
+
+    /** The time that the first majority of votes on the anchor has taken. */
+    private long anchorVoteMicros;
+
+    private long anchorOrderedMicros = Long.MAX_VALUE;
+    private long anchorReadyMicros = Long.MAX_VALUE;
+    private boolean needsSlowPath;
+    private boolean isAdvanceScheduled;
+
+    AnchoredProposal(
+            Coordinator coordinator,
+            PreAccept preAccept,
+            Program program,
+            List<Request> batch,
+            ProposalListener listener) {
+        this.coordinator = coordinator;
+        this.definition = preAccept.definition();
+        this.id = definition.id();
+        this.anchorIndex = definition.anchorIndex();
+        this.program = program;
+        this.listener = listener;
+        this.batch = batch;
+        this.requests = batch;
+        this.shards = coordinator.ring.getShards(definition.tokens(), id.getEpoch());
+        this.order = new AnchoredOrder(coordinator, preAccept, shards, this);
+        this.input = new BatchInput(coordinator.executor, id, program);
+        this.retry = coordinator.retransmitter.createRetry(this::onTimeout);
+        this.deadlineMicros = ResultDelivery.getEarliestTimeoutMicros(batch);
+        this.omissionCounts = new int[shards.length];
+        for (Request request : batch) {
+            if (request.omissionCount > 0) {
+                for (long token : request.command.getTokens()) {
+                    int index = definition.indexOf(token);
+                    omissionCounts[index] = Math.max(omissionCounts[index], request.omissionCount);
+                }
+            }
+        }
+    }
+
+    void start() {
+        roundStartMicros = coordinator.scheduler.getNowMicros();
+        awaitedIndexes.set(0, shards.length);
+        order.start();
+        input.start();
+        scheduleTimeout();
+    }
+
+    @Override
+    public ProposalStatus getStatus(long token) {
+        int index = definition.indexOf(token);
+        if (index < 0 || omittedIndexes.get(index)) {
+            return ProposalStatus.ENDED;
+        } else if (!order.hasLiveMajority(anchorIndex)) {
+            return ProposalStatus.BLOCKED;
+        }
+        return announcedOrders.get(index) ? ProposalStatus.ANNOUNCED : ProposalStatus.WORKING;
+    }
+
+    @Override
+    public void onVote(int nodeId, Vote vote) {
+        order.onVote(nodeId, vote);
+        if (phase == Phase.PREPARING
+                && anchorReadyMicros == Long.MAX_VALUE
+                && order.shouldYield(batch.getFirst(), coordinator.scheduler.getNowMicros() - roundStartMicros)) {
+            abandon();
+        } else if (needsSlowPath) {
+            scheduleAdvance();
+        }
+    }
+
+    @Override
+    public void onAccepted(int nodeId, Accepted accepted) {
+        if (accepted.ballot().equals(Ballot.ZERO)) {
+            order.onAccepted(nodeId, accepted);
+        }
+    }
+
+    @Override
+    public void onRefusal(int nodeId, Refusal refusal) {
+        int index = definition.indexOf(refusal.token());
+        if (phase != Phase.PREPARING || index < 0) {
+            return;
+        }
+        if (refusal.reason() instanceof Refusal.LostInput(List<Integer> spanIndexes)) {
+            spanIndexes.forEach(
+                    spanIndex -> lostSpans.add(program.getSpans(index).get(spanIndex)));
+            onRefused(index);
+            return;
+        }
+        order.onRefusal(nodeId, refusal);
+        if (refusal.reason() instanceof Refusal.NotReady) {
+            input.onRefused(index, nodeId);
+            scheduleAdvance();
+        }
+    }
+
+    void onInputs(Inputs message) {
+        for (Inputs.TokenInput element : message.inputs()) {
+            int index = definition.indexOf(element.rows().token());
+            if (phase == Phase.PREPARING && input.offerInput(index, element)) {
+                markReady(index);
+            }
+        }
+    }
+
+    /** An invalidation holds only on the tokens that it names. */
+    @Override
+    public void onDecision(Message.ForTransaction decision) {
+        if (decision instanceof Invalidate) {
+            for (long token : decision.tokens()) {
+                int index = definition.indexOf(token);
+                if (phase == Phase.PREPARING) {
+                    onRefused(index);
+                } else if (phase == Phase.EXECUTING && !omittedIndexes.get(index)) {
+                    abandon();
+                }
+            }
+        }
+    }
+
+    @Override
+    public void onStored(int nodeId, long[] tokens) {}
+
+    @Override
+    public void discardReplies(int nodeId) {
+        order.discardReplies(nodeId);
+    }
+
+    @Override
+    public void onOrdered(int index, Dependencies dependencies, int respondedMask) {
+        if (index == anchorIndex) {
+            anchorOrderedMicros = coordinator.scheduler.getNowMicros();
+        }
+        unannouncedOrders.set(index, order.isSlow());
+        if (input.setDependencies(index, dependencies, respondedMask)) {
+            markReady(index);
+        }
+        scheduleAdvance();
+    }
+
+    /** The slow path costs the whole batch a round trip, so a command first gets another attempt at a new timestamp. */
+    @Override
+    public void onOutvoted(int index) {
+        needsSlowPath |= isEntitledToSlowPath(index);
+        awaitedIndexes.clear(index);
+        scheduleAdvance();
+    }
+
+    @Override
+    public void onRefused(int index) {
+        omitToken(index);
+        scheduleAdvance();
+    }
+
+    private boolean isEntitledToSlowPath(int index) {
+        return index == anchorIndex || omissionCounts[index] > 0;
+    }
+
+    private void markReady(int index) {
+        if (!omittedIndexes.get(index)) {
+            readyIndexes.set(index);
+            awaitedIndexes.clear(index);
+            if (index == anchorIndex) {
+                anchorReadyMicros = Math.min(anchorReadyMicros, coordinator.scheduler.getNowMicros());
+            }
+            scheduleAdvance();
+        }
+    }
+
+    private void omitToken(int index) {
+        if (!omittedIndexes.get(index)) {
+            omittedIndexes.set(index);
+            unannouncedOmissions.set(index);
+            unannouncedOrders.clear(index);
+            awaitedIndexes.clear(index);
+            readyIndexes.clear(index);
+            order.close(index);
+        }
+    }
+
+    private void scheduleAdvance() {
+        if (!isAdvanceScheduled) {
+            isAdvanceScheduled = true;
+            coordinator.scheduler.defer(this::advance);
+        }
+    }
+
+    /** Acts once on all replies of a loop iteration. */
+    private void advance() {
+        isAdvanceScheduled = false;
+        if (phase != Phase.PREPARING) {
+            return;
+        }
+        if (anchorVoteMicros == 0 && order.hasVoteMajority(anchorIndex)) {
+            anchorVoteMicros = coordinator.scheduler.getNowMicros() - roundStartMicros;
+        }
+        if (omittedIndexes.get(anchorIndex) || omittedIndexes.cardinality() == shards.length - 1) {
+            abandon();
+            return;
+        }
+        boolean mayStartSlowPath = needsSlowPath && order.hasVoteMajority(anchorIndex);
+        if ((mayStartSlowPath || readyIndexes.get(anchorIndex)) && !omissionTimer.isScheduled()) {
+            stopAwaitingLateTokens();
+        }
+        if (needsSlowPath && order.hasVoteMajority(anchorIndex) && !isAwaitingVotes()) {
+            startSlowPath();
+        } else if (!needsSlowPath && readyIndexes.get(anchorIndex) && awaitedIndexes.isEmpty()) {
+            execute();
+            return;
+        }
+        announceOmissions();
+        announceOrders();
+        input.sendRequests();
+    }
+
+    private boolean isAwaitingVotes() {
+        return !awaitedIndexes.stream().allMatch(order::hasVoteMajority);
+    }
+
+    /** A late token is still included if it becomes ready before the others. */
+    private void stopAwaitingLateTokens() {
+        long nowMicros = coordinator.scheduler.getNowMicros();
+        long delayMicros = Long.MAX_VALUE;
+        for (int index = awaitedIndexes.nextSetBit(0); index >= 0; index = awaitedIndexes.nextSetBit(index + 1)) {
+            long remainingMicros = index == anchorIndex ? Long.MAX_VALUE : getOmissionMicros(index) - nowMicros;
+            if (remainingMicros > 0) {
+                delayMicros = Math.min(delayMicros, remainingMicros);
+            } else {
+                awaitedIndexes.clear(index);
+                requestSlowPathIfOutvoted(index);
+            }
+        }
+        if (delayMicros < Long.MAX_VALUE) {
+            omissionTimer = coordinator.scheduler.schedule(
+                    Math.max(delayMicros, coordinator.roundTrips.getVoteMarginMicros()), this::scheduleAdvance);
+        }
+    }
+
+    /**
+     * The time from which a token is late. No token is expected sooner than the votes on the anchor. A command that was omitted before may
+     * have waited for a predecessor on the anchor, so it has one timeout after that too.
+     */
+    private long getOmissionMicros(int index) {
+        long timeoutMicros = Math.max(coordinator.roundTrips.getTimeoutMicros(shards[index]), anchorVoteMicros);
+        long limitMicros = (long) Math.min(
+                Math.scalb((double) MIN_TIMEOUTS_BEFORE_OMISSION * timeoutMicros, omissionCounts[index]),
+                Math.max(
+                        MAX_TIMEOUTS_BEFORE_OMISSION * timeoutMicros,
+                        coordinator.settings.limits().minStallMicros()));
+        return Math.max(
+                roundStartMicros + limitMicros,
+                omissionCounts[index] > 0 && !needsSlowPath ? anchorReadyMicros + timeoutMicros : 0);
+    }
+
+    /** The missing vote would decide between the paths, and is late. */
+    private void requestSlowPathIfOutvoted(int index) {
+        needsSlowPath |= isEntitledToSlowPath(index) && order.lacksOnlyYesVotes(index);
+    }
+
+    private void startSlowPath() {
+        for (int index = 0; index < shards.length; index++) {
+            if (!order.hasVoteMajority(index)) {
+                omitToken(index);
+            }
+        }
+        needsSlowPath = false;
+        roundStartMicros = coordinator.scheduler.getNowMicros();
+        anchorOrderedMicros = Long.MAX_VALUE;
+        anchorReadyMicros = Long.MAX_VALUE;
+        omissionTimer.cancel();
+        readyIndexes.clear();
+        awaitedIndexes.set(0, shards.length);
+        awaitedIndexes.andNot(omittedIndexes);
+        order.startSlowPath(awaitedIndexes);
+        input.changeTimestamp(order.getMicros());
+        retry.markSent();
+        scheduleAdvance();
+    }
+
+    private void announceOmissions() {
+        if (!unannouncedOmissions.isEmpty()) {
+            Invalidate omission = new Invalidate(
+                    id,
+                    unannouncedOmissions.stream()
+                            .mapToLong(index -> definition.tokens()[index])
+                            .toArray());
+            unannouncedOmissions.clear();
+            coordinator.outbox.deliverDecision(omission);
+            coordinator.outbox.broadcast(omission);
+        }
+    }
+
+    /** A transaction between the proposed timestamp and the accepted one waits for this one, which may wait for it in turn. */
+    private void announceOrders() {
+        if (!unannouncedOrders.isEmpty() && anchorOrderedMicros < Long.MAX_VALUE) {
+            Commit commit = order.createOrder(unannouncedOrders.stream().toArray());
+            announcedOrders.or(unannouncedOrders);
+            announcedOrders.set(anchorIndex);
+            unannouncedOrders.clear();
+            coordinator.outbox.deliverDecision(commit);
+            coordinator.outbox.broadcast(commit);
+        }
+    }
+
+    private void execute() {
+        List<Request> included = new ArrayList<>(batch.size());
+        List<Request> omitted = new ArrayList<>(0);
+        for (Request request : batch) {
+            (isReady(request) ? included : omitted).add(request);
+        }
+        omitted.forEach(request -> request.omissionCount++);
+        if (included.isEmpty()) {
+            abandon();
+            return;
+        }
+        Program includedProgram = omitted.isEmpty() ? program : Coordinator.createProgram(included);
+        int[] indexes = new int[includedProgram.getTokens().length];
+        for (int index = 0, count = 0; index < shards.length; index++) {
+            if (count < indexes.length
+                    && includedProgram.getTokens()[count] == definition.tokens()[index]) {
+                indexes[count++] = index;
+            } else {
+                omitToken(index);
+            }
+        }
+        phase = Phase.EXECUTING;
+        requests = included;
+        omissionTimer.cancel();
+        order.closeAll();
+        announceOmissions();
+        announceOrders();
+        Commit commit = order.createOrder(indexes);
+        if (!order.isSlow()) {
+            coordinator.observer.onOrdered(commit);
+        }
+        coordinator.observer.countEvent(order.isSlow() ? Event.COMMIT_SLOW : Event.COMMIT_MAJORITY);
+        coordinator.executor.executeAnchored(
+                includedProgram,
+                commit,
+                IntStream.of(indexes).mapToObj(input::getRows).toList(),
+                this::proposeOutcome);
+        input.stop();
+        if (!omitted.isEmpty()) {
+            coordinator.observer.onEvent(Event.COMMAND_OMITTED, omitted.size());
+            coordinator.observer.onEvent(Event.COMMAND_RETRIED, omitted.size());
+            omitted.forEach(request -> request.isRetry = true);
+            returnRequests(omitted);
+        }
+    }
+
+    private boolean isReady(Request request) {
+        for (long token : request.command.getTokens()) {
+            if (!readyIndexes.get(definition.indexOf(token))) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private void proposeOutcome(StoreOutcome outcome) {
+        phase = Phase.FINISHED;
+        retry.cancel();
+        OutcomeProposal proposal = new OutcomeProposal(
+                coordinator,
+                definition,
+                outcome,
+                batch,
+                requests,
+                listener,
+                order.isSlow() ? Event.COMMAND_SLOW : Event.COMMAND_FAST,
+                anchorOrderedMicros);
+        coordinator.replace(id, proposal);
+        proposal.start();
+    }
+
+    /** Needs no round, because nobody else can commit the transaction. */
+    private void abandon() {
+        coordinator.observer.countEvent(Event.PROPOSAL_ABANDONED);
+        phase = Phase.FINISHED;
+        retry.cancel();
+        omissionTimer.cancel();
+        input.stop();
+        coordinator.remove(id);
+        IntStream.range(0, shards.length).forEach(this::omitToken);
+        announceOmissions();
+        listener.onInvalidated(batch);
+        returnRequests(requests);
+    }
+
+    /** The listener retries the requests, except those that read a lost row. */
+    private void returnRequests(List<Request> unexecuted) {
+        for (Request request : unexecuted) {
+            if (lostSpans.stream()
+                    .anyMatch(span -> request.command.getReads().stream().anyMatch(span::isEquivalentTo))) {
+                request.fail(Failure.UNAVAILABLE);
+            }
+        }
+        listener.onResults(unexecuted, List.of(), Event.COMMAND_SLOW);
+    }
+
+    private void onTimeout() {
+        if (coordinator.scheduler.getNowMicros() >= deadlineMicros || isBlockingOtherTokens()) {
+            abandon();
+            return;
+        }
+        scheduleTimeout();
+        if (phase == Phase.PREPARING) {
+            order.resendRequest(retry);
+            requestSlowPathIfOutvoted(anchorIndex);
+            awaitedIndexes.stream().forEach(input::repeatRequest);
+            scheduleAdvance();
+        }
+    }
+
+    /** Whether the transaction cannot finish, because a token that it can no longer omit is unavailable. */
+    private boolean isBlockingOtherTokens() {
+        if (coordinator.ring.predatesLoss(id, definition.getAnchorToken())
+                || (phase == Phase.EXECUTING && !coordinator.executor.isExecuting(id))) {
+            return true;
+        }
+        return coordinator.scheduler.getNowMicros() - roundStartMicros >= coordinator.getMinSilenceMicros()
+                && !(order.hasLiveMajority(anchorIndex)
+                        && (phase == Phase.PREPARING
+                                || IntStream.range(0, shards.length)
+                                        .allMatch(index -> omittedIndexes.get(index) || order.hasLiveMajority(index))));
+    }
+
+    private void scheduleTimeout() {
+        retry.schedule(
+                coordinator.roundTrips.getTimeoutMicros(shards[anchorIndex]),
+                deadlineMicros - coordinator.scheduler.getNowMicros());
+    }
+}

@@ -1,0 +1,173 @@
+package io.rondo.simulator.scenario;
+
+import static io.rondo.simulator.scenario.Packets.ofType;
+import static io.rondo.simulator.scenario.Packets.sentBy;
+import static io.rondo.simulator.scenario.Packets.sentTo;
+import static io.rondo.simulator.scenario.Scenario.MILLISECOND;
+import static io.rondo.simulator.scenario.Scenario.SECOND;
+import static io.rondo.simulator.scenario.Scenario.TOKEN_A;
+import static io.rondo.simulator.scenario.Scenario.TOKEN_B;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rondo.protocol.host.Event;
+import io.rondo.protocol.message.Accept;
+import io.rondo.protocol.message.Inputs;
+import io.rondo.protocol.message.Message;
+import io.rondo.protocol.message.OutcomeStored;
+import io.rondo.protocol.message.PreAccept;
+import io.rondo.protocol.message.ReadInputs;
+import io.rondo.protocol.message.Vote;
+import io.rondo.protocol.ring.NodeSet;
+import io.rondo.simulator.workload.Operation;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Node 1 batches the purchases of a drop on token A. A command's result does not depend on the other commands of its batch. */
+class OmissionScenarioTest {
+    private static final int BATCH_SIZE = 20;
+
+    private final Scenario scenario = new Scenario(7, NodeSet.of(1, 2, 3), NodeSet.of(4, 5, 6));
+    private int buyerCount;
+
+    @BeforeEach
+    void startDrop() {
+        scenario.refuseForwardedCommands();
+        submitPurchases(TOKEN_B).forEach(scenario::awaitSuccess);
+        submitPurchases(TOKEN_A).forEach(scenario::awaitSuccess);
+    }
+
+    @ParameterizedTest
+    @ValueSource(classes = {Vote.class, Inputs.class})
+    void lateBuyerDelaysNoOtherPurchase(Class<?> lateReplyType) {
+        Interception replies = scenario.block(ofType(lateReplyType).and(sentBy(4, 5, 6)));
+        Operation latePurchase = scenario.append(1, TOKEN_A, TOKEN_B);
+        List<Operation> purchases = submitPurchases(TOKEN_A);
+        scenario.runFor(10 * MILLISECOND);
+
+        assertThat(purchases).allMatch(Operation::isSuccessful);
+        assertThat(latePurchase.isAnswered()).isFalse();
+        assertThat(scenario.getEventCount(Event.COMMAND_OMITTED)).isOne();
+        replies.release();
+        scenario.awaitSuccess(latePurchase);
+        scenario.finish();
+    }
+
+    @Test
+    void omissionUnblocksTheBuyer() {
+        scenario.block(ofType(Vote.class).and(sentBy(4, 5, 6)).and(sentTo(1)));
+        scenario.append(1, TOKEN_A, TOKEN_B);
+        submitPurchases(TOKEN_A);
+        scenario.runFor(MILLISECOND);
+        Operation write = scenario.append(4, TOKEN_B);
+        scenario.runFor(10 * MILLISECOND);
+
+        assertThat(write.isSuccessful()).isTrue();
+        assertThat(scenario.getEventCount(Event.RECOVERY_STARTED)).isZero();
+        scenario.finish();
+    }
+
+    /** The buyer's votes take 15 times as long as the round trips that node 1 measures. */
+    @Test
+    void purchaseWithSlowVotesIsNotStarved() {
+        ContentionScenarioTest.delayPackets(scenario, ofType(Vote.class).and(sentBy(4, 5, 6)), 30 * MILLISECOND);
+        Operation slowPurchase = scenario.append(1, TOKEN_A, TOKEN_B);
+        while (!slowPurchase.isAnswered()) {
+            submitPurchases(TOKEN_A).forEach(scenario::awaitSuccess);
+        }
+
+        assertThat(slowPurchase.isSuccessful()).isTrue();
+        assertThat(scenario.getEventCount(Event.COMMAND_OMITTED)).isPositive();
+        scenario.finish();
+    }
+
+    /** A later write reaches the replicas of {@code token} before each proposal of node 1. */
+    @ParameterizedTest
+    @ValueSource(longs = {TOKEN_A, TOKEN_B})
+    void outvotedPurchaseIsNotStarved(long token) {
+        ContentionScenarioTest.delayPackets(scenario, ofType(PreAccept.class).and(sentBy(1)), 2 * MILLISECOND);
+        Operation purchase = scenario.append(1, TOKEN_A, TOKEN_B);
+        List<Operation> purchases = submitPurchases(TOKEN_A);
+        for (int index = 0; index < 100; index++) {
+            scenario.append(7, token);
+            scenario.runFor(MILLISECOND / 2);
+        }
+
+        assertThat(purchase.isSuccessful()).isTrue();
+        assertThat(purchases).allMatch(Operation::isSuccessful);
+        assertThat(scenario.getEventCount(Event.COMMAND_OMITTED)).isEqualTo(token == TOKEN_A ? 0 : 1);
+        scenario.finish();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {4, 5, 6})
+    void slowReplicaOfTheBuyersCostsNoTimeout(int nodeId) {
+        scenario.block(Packets.involving(nodeId));
+        List<Operation> purchases = submitPurchases(TOKEN_B);
+        scenario.runFor(2 * MILLISECOND);
+
+        assertThat(purchases).allMatch(Operation::isSuccessful);
+        assertThat(scenario.getEventCount(Event.COMMAND_RETRIED)).isZero();
+        scenario.finish();
+    }
+
+    @Test
+    void batchSendsEachNodeOnlyItsOwnTokensInOneRead() {
+        Interception reads = scenario.observe(ofType(ReadInputs.class));
+        Interception messages = scenario.observe(sentTo(4, 5, 6).and(ofType(Message.ForTransaction.class)));
+        List<Operation> purchases = submitPurchases(TOKEN_B);
+        submitPurchases(TOKEN_A).forEach(scenario::awaitSuccess);
+        purchases.forEach(scenario::awaitSuccess);
+
+        assertThat(reads.getPayloads()).hasSize(1);
+        assertThat(messages.getPayloads())
+                .isNotEmpty()
+                .allMatch(payload -> ((Message.ForTransaction) payload).tokens().length <= BATCH_SIZE + 1);
+    }
+
+    @Test
+    void purchaseIsAnsweredOnceItsOwnBuyerHasStoredTheOutcome() {
+        Interception replies = scenario.block(ofType(OutcomeStored.class).and(sentBy(4, 5)));
+        Operation unstoredPurchase = scenario.append(1, TOKEN_A, TOKEN_B);
+        submitPurchases(TOKEN_A).forEach(scenario::awaitSuccess);
+        submitPurchases(TOKEN_A).forEach(scenario::awaitSuccess);
+        scenario.runFor(50 * MILLISECOND);
+
+        assertThat(unstoredPurchase.isAnswered()).isFalse();
+        replies.remove();
+        scenario.awaitSuccess(unstoredPurchase);
+        scenario.finish();
+    }
+
+    /** Node 1 has used the dependencies of its own vote when an earlier write reaches it. Node 2 has ordered the batch, node 3 the write. */
+    @Test
+    void ownVoteClosesWhenAMajorityOrdersItsToken() {
+        Interception write =
+                scenario.block(ofType(PreAccept.class).and(sentBy(3)).and(sentTo(1, 2)));
+        scenario.append(3, TOKEN_A);
+        scenario.runFor(MILLISECOND / 2);
+        scenario.block(sentBy(1).and(sentTo(3)).and(ofType(PreAccept.class)));
+        scenario.block(sentBy(3).and(sentTo(2)));
+        Interception outcomes = scenario.block(packet ->
+                packet.payload() instanceof Accept accept && accept.id().isSliced());
+        Interception rows = scenario.block(ofType(Inputs.class));
+        submitPurchases(TOKEN_B);
+        scenario.runFor(MILLISECOND);
+        write.release();
+        scenario.runFor(MILLISECOND);
+        rows.release();
+        outcomes.release();
+        scenario.runFor(SECOND / 10);
+        scenario.finish();
+    }
+
+    /** Each purchase has a new buyer in the range of {@code baseToken}. */
+    private List<Operation> submitPurchases(long baseToken) {
+        return IntStream.range(0, BATCH_SIZE)
+                .mapToObj(_ -> scenario.append(1, TOKEN_A, baseToken + ++buyerCount))
+                .toList();
+    }
+}
