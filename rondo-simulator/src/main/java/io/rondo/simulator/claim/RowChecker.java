@@ -1,5 +1,7 @@
 package io.rondo.simulator.claim;
 
+import io.rondo.protocol.txn.TokenRows;
+import io.rondo.protocol.message.Inputs;
 import io.rondo.protocol.message.CommandRows;
 import io.rondo.protocol.message.Message;
 import io.rondo.protocol.message.Rows;
@@ -53,6 +55,11 @@ final class RowChecker implements ClaimChecker {
             checkLabel(sender, rows);
         } else if (message instanceof CommandRows reply) {
             checkLabel(sender, reply.rows());
+        } else if (message instanceof Inputs reply) {
+            for (Inputs.TokenInput input : reply.inputs()) {
+                TokenRows rows = input.rows();
+                checkLabel(sender, new Rows(reply.id(), rows.token(), rows.label(), rows.rows(), false));
+            }
         }
     }
 
