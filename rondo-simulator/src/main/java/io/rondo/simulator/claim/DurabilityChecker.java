@@ -1,5 +1,6 @@
 package io.rondo.simulator.claim;
 
+import io.rondo.protocol.txn.TxnRef;
 import io.rondo.protocol.message.Accept;
 import io.rondo.protocol.message.Accepted;
 import io.rondo.protocol.message.Barrier;
@@ -51,11 +52,6 @@ final class DurabilityChecker implements ClaimChecker {
                 new Claim(
                         receiver, Accepted.class, request.id(), request.value().ballot());
             case Recover request -> new Claim(receiver, Promise.class, request.id(), request.ballot());
-            case StoreOutcome request
-            when senderNodeId != receiver.getNodeId() ->
-                new Claim(receiver, OutcomeStored.class, request.id(), senderNodeId);
-            case StoreParts request -> new Claim(receiver, OutcomeStored.class, request.id(), senderNodeId);
-            case OutcomeDecided request -> new Claim(receiver, OutcomeStored.class, request.id(), senderNodeId);
             case Barrier request -> new Claim(receiver, BarrierReply.class, request.range(), request.micros());
             case RestartNotice request ->
                 new Claim(
@@ -67,6 +63,17 @@ final class DurabilityChecker implements ClaimChecker {
         };
         if (claim != null) {
             requiredPositions.putIfAbsent(claim, receiver.getEndPosition());
+        }
+        // A coordinator has already stored and acknowledged the whole outcome when its own copy arrives.
+        boolean isOwnOutcome = senderNodeId == receiver.getNodeId() && !(message instanceof StoreParts);
+        if ((message instanceof StoreOutcome || message instanceof StoreParts || message instanceof OutcomeDecided)
+                && !isOwnOutcome) {
+            Message.ForTransaction request = (Message.ForTransaction) message;
+            for (long token : request.getDestinationTokens()) {
+                requiredPositions.putIfAbsent(
+                        new Claim(receiver, OutcomeStored.class, new TxnRef(request.id(), token), senderNodeId),
+                        receiver.getEndPosition());
+            }
         }
     }
 
@@ -89,7 +96,6 @@ final class DurabilityChecker implements ClaimChecker {
             case Vote reply -> new Claim(sender, Vote.class, reply.id(), receiverNodeId);
             case Accepted reply -> new Claim(sender, Accepted.class, reply.id(), reply.ballot());
             case Promise reply -> new Claim(sender, Promise.class, reply.id(), reply.ballot());
-            case OutcomeStored reply -> new Claim(sender, OutcomeStored.class, reply.id(), receiverNodeId);
             case BarrierReply reply -> new Claim(sender, BarrierReply.class, reply.range(), reply.micros());
             case NoticeStored reply ->
                 new Claim(sender, NoticeStored.class, reply.range(), List.of(receiverNodeId, reply.incarnation()));
@@ -98,6 +104,11 @@ final class DurabilityChecker implements ClaimChecker {
         };
         if (claim != null) {
             checkSynced(claim, message);
+        }
+        if (message instanceof OutcomeStored reply) {
+            for (long token : reply.tokens()) {
+                checkSynced(new Claim(sender, OutcomeStored.class, new TxnRef(reply.id(), token), receiverNodeId), reply);
+            }
         }
     }
 
