@@ -137,6 +137,7 @@ class BatchQueueScenarioTest {
         scenario.runUntil(proposals::hasPackets);
         scenario.runFor(MILLISECOND / 2);
         IntStream.of(4, 5, 6, 7).forEach(scenario::crash);
+        scenario.runFor(MILLISECOND);
     }
 
     private List<Operation> submitContendedWrites(long... tokens) {
