@@ -391,7 +391,7 @@ final class AnchoredProposal implements ActiveProposal, AnchoredOrder.Listener {
         List<Request> included = new ArrayList<>(batch.size());
         List<Request> omitted = new ArrayList<>(0);
         for (Request request : batch) {
-            (isReady(request) ? included : omitted).add(request);
+            (isReady(request) && !markIfLarge(request) ? included : omitted).add(request);
         }
         omitted.forEach(request -> request.omissionCount++);
         if (included.isEmpty()) {
@@ -440,6 +440,19 @@ final class AnchoredProposal implements ActiveProposal, AnchoredOrder.Listener {
             }
         }
         return true;
+    }
+
+    /** Large rows would make the whole batch run one command at a time, with a round trip for each. */
+    private boolean markIfLarge(Request request) {
+        if (request.hasLargeInput || batch.size() == 1) {
+            return false;
+        }
+        for (long token : request.command.getTokens()) {
+            int index = definition.indexOf(token);
+            request.hasLargeInput |=
+                    index != anchorIndex && input.getRows(index).isTooLarge();
+        }
+        return request.hasLargeInput;
     }
 
     private void proposeOutcome(StoreOutcome outcome) {

@@ -58,7 +58,10 @@ final class BatchBuilder {
     }
 
     /** Every command of a transaction with an anchor must have that token. */
-    boolean acceptsAnchor(Request request, OptionalLong requestAnchorToken) {
+    boolean accepts(Request request, OptionalLong requestAnchorToken) {
+        if (!requests.isEmpty() && requests.getFirst().hasLargeInput != request.hasLargeInput) {
+            return false;
+        }
         return anchorToken.isPresent()
                 ? request.hasToken(anchorToken.getAsLong())
                 : requestAnchorToken.isEmpty() || Request.allHaveToken(requests, requestAnchorToken.getAsLong());

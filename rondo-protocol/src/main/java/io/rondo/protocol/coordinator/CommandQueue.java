@@ -296,7 +296,7 @@ final class CommandQueue implements ProposalListener {
                 && excluded.size() < batcher.settings.maxBatchCommands()) {
             Request request = waiting.remove();
             OptionalLong anchorToken = batcher.coordinator.anchors.findAnchorToken(request);
-            if (request.hasAnyToken(excludedTokens) || !batch.acceptsAnchor(request, anchorToken)) {
+            if (request.hasAnyToken(excludedTokens) || !batch.accepts(request, anchorToken)) {
                 excluded.add(request);
                 continue;
             }

@@ -41,6 +41,9 @@ final class Request implements Waiter {
     /** How often an {@link AnchoredProposal} has omitted the command. */
     int omissionCount;
 
+    /** Whether the rows of one of its tokens were too large for a batch, so that it shares one only with such commands. */
+    boolean hasLargeInput;
+
     boolean isAnswered;
     /** Whether its turn has come in the queue of a bottleneck, and it has not been proposed since. */
     boolean hasWaited;

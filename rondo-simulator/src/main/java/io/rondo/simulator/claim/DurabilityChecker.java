@@ -1,6 +1,5 @@
 package io.rondo.simulator.claim;
 
-import io.rondo.protocol.txn.TxnRef;
 import io.rondo.protocol.message.Accept;
 import io.rondo.protocol.message.Accepted;
 import io.rondo.protocol.message.Barrier;
@@ -21,6 +20,7 @@ import io.rondo.protocol.ring.RangeStatus;
 import io.rondo.protocol.txn.Acceptance;
 import io.rondo.protocol.txn.Ballot;
 import io.rondo.protocol.txn.Bound;
+import io.rondo.protocol.txn.TxnRef;
 import io.rondo.simulator.core.Invariant;
 import io.rondo.simulator.core.Trace;
 import java.util.HashMap;
@@ -107,7 +107,8 @@ final class DurabilityChecker implements ClaimChecker {
         }
         if (message instanceof OutcomeStored reply) {
             for (long token : reply.tokens()) {
-                checkSynced(new Claim(sender, OutcomeStored.class, new TxnRef(reply.id(), token), receiverNodeId), reply);
+                checkSynced(
+                        new Claim(sender, OutcomeStored.class, new TxnRef(reply.id(), token), receiverNodeId), reply);
             }
         }
     }

@@ -1,8 +1,7 @@
 package io.rondo.simulator.claim;
 
-import io.rondo.protocol.txn.TokenRows;
-import io.rondo.protocol.message.Inputs;
 import io.rondo.protocol.message.CommandRows;
+import io.rondo.protocol.message.Inputs;
 import io.rondo.protocol.message.Message;
 import io.rondo.protocol.message.Rows;
 import io.rondo.protocol.ring.Ranges;
@@ -12,6 +11,7 @@ import io.rondo.protocol.row.Span;
 import io.rondo.protocol.txn.Bound;
 import io.rondo.protocol.txn.Effect;
 import io.rondo.protocol.txn.Timestamp;
+import io.rondo.protocol.txn.TokenRows;
 import io.rondo.simulator.check.ProtocolChecker;
 import io.rondo.simulator.core.Invariant;
 import io.rondo.simulator.core.Trace;

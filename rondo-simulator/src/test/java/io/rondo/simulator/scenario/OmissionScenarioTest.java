@@ -9,16 +9,22 @@ import static io.rondo.simulator.scenario.Scenario.TOKEN_A;
 import static io.rondo.simulator.scenario.Scenario.TOKEN_B;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.host.Event;
 import io.rondo.protocol.message.Accept;
 import io.rondo.protocol.message.Inputs;
 import io.rondo.protocol.message.Message;
 import io.rondo.protocol.message.OutcomeStored;
 import io.rondo.protocol.message.PreAccept;
+import io.rondo.protocol.message.ReadCommandRows;
 import io.rondo.protocol.message.ReadInputs;
 import io.rondo.protocol.message.Vote;
 import io.rondo.protocol.ring.NodeSet;
+import io.rondo.protocol.ring.Ranges;
+import io.rondo.protocol.row.Keys;
 import io.rondo.simulator.workload.Operation;
+import io.rondo.simulator.workload.Statement;
+import io.rondo.simulator.workload.TestRows;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -112,6 +118,37 @@ class OmissionScenarioTest {
         assertThat(purchases).allMatch(Operation::isSuccessful);
         assertThat(scenario.getEventCount(Event.COMMAND_RETRIED)).isZero();
         scenario.finish();
+    }
+
+    @Test
+    void buyerWithLargeRowsCostsTheOthersNoRoundTrip() {
+        scenario.awaitSuccess(scenario.submit(4, new Statement(Statement.Kind.PUT, TOKEN_B, 2, 20_000)));
+        Interception reads = scenario.observe(ofType(ReadCommandRows.class));
+        Operation largePurchase =
+                scenario.submit(1, Statement.createAppend(TOKEN_A), new Statement(Statement.Kind.GET, TOKEN_B, 2, 0));
+        submitPurchases(TOKEN_B).forEach(scenario::awaitSuccess);
+        scenario.awaitSuccess(largePurchase);
+
+        assertThat(reads.getPayloads()).hasSize(1);
+        scenario.finish();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {TOKEN_A, TOKEN_B})
+    void rowThatAllReplicasHaveLostFailsOnlyItsOwnPurchase(long token) {
+        byte[] key = TestRows.getKey(token, 2);
+        IntStream.rangeClosed(1, 3)
+                .mapToObj(index -> scenario.getMachine(token == TOKEN_A ? index : 3 + index))
+                .forEach(machine -> machine.getDataDirectory().addDamage(new Ranges(2), key, Keys.getSuccessor(key)));
+        scenario.runFor(SECOND);
+        Operation lostPurchase = scenario.submit(
+                1,
+                Statement.createAppend(TOKEN_A),
+                Statement.createAppend(TOKEN_B),
+                new Statement(Statement.Kind.GET, token, 2, 0));
+        submitPurchases(TOKEN_B).forEach(scenario::awaitSuccess);
+
+        assertThat(scenario.awaitAnswer(lostPurchase)).isEqualTo(new Operation.Answer.Failed(Failure.UNAVAILABLE));
     }
 
     @Test
