@@ -1,8 +1,8 @@
 package io.rondo.protocol.coordinator;
 
-import io.rondo.protocol.message.ProposalStatus;
 import io.rondo.protocol.message.Accepted;
 import io.rondo.protocol.message.Message;
+import io.rondo.protocol.message.ProposalStatus;
 import io.rondo.protocol.message.Refusal;
 import io.rondo.protocol.message.Vote;
 

@@ -1,6 +1,5 @@
 package io.rondo.protocol.coordinator;
 
-import io.rondo.protocol.message.ProposalStatus;
 import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.execution.BatchInput;
 import io.rondo.protocol.execution.Program;
@@ -11,6 +10,7 @@ import io.rondo.protocol.message.Inputs;
 import io.rondo.protocol.message.Invalidate;
 import io.rondo.protocol.message.Message;
 import io.rondo.protocol.message.PreAccept;
+import io.rondo.protocol.message.ProposalStatus;
 import io.rondo.protocol.message.Refusal;
 import io.rondo.protocol.message.StoreOutcome;
 import io.rondo.protocol.message.Vote;
@@ -87,8 +87,12 @@ final class AnchoredProposal implements ActiveProposal, AnchoredOrder.Listener {
     /** The time that the first majority of votes on the anchor has taken. */
     private long anchorVoteMicros;
 
-    private long anchorOrderedMicros = Long.MAX_VALUE;
     private long anchorReadyMicros = Long.MAX_VALUE;
+
+    /** The last time at which another token than the anchor became ready, or 0. */
+    private long lastReadyMicros;
+
+    private boolean isAnchorOrdered;
     private boolean needsSlowPath;
     private boolean isAdvanceScheduled;
 
@@ -213,9 +217,7 @@ final class AnchoredProposal implements ActiveProposal, AnchoredOrder.Listener {
 
     @Override
     public void onOrdered(int index, Dependencies dependencies, int respondedMask) {
-        if (index == anchorIndex) {
-            anchorOrderedMicros = coordinator.scheduler.getNowMicros();
-        }
+        isAnchorOrdered |= index == anchorIndex;
         unannouncedOrders.set(index, order.isSlow());
         if (input.setDependencies(index, dependencies, respondedMask)) {
             markReady(index);
@@ -242,11 +244,13 @@ final class AnchoredProposal implements ActiveProposal, AnchoredOrder.Listener {
     }
 
     private void markReady(int index) {
-        if (!omittedIndexes.get(index)) {
+        if (!omittedIndexes.get(index) && !readyIndexes.get(index)) {
             readyIndexes.set(index);
             awaitedIndexes.clear(index);
             if (index == anchorIndex) {
-                anchorReadyMicros = Math.min(anchorReadyMicros, coordinator.scheduler.getNowMicros());
+                anchorReadyMicros = coordinator.scheduler.getNowMicros();
+            } else {
+                lastReadyMicros = coordinator.scheduler.getNowMicros();
             }
             scheduleAdvance();
         }
@@ -322,8 +326,8 @@ final class AnchoredProposal implements ActiveProposal, AnchoredOrder.Listener {
     }
 
     /**
-     * The time from which a token is late. No token is expected sooner than the votes on the anchor. A command that was omitted before may
-     * have waited for a predecessor on the anchor, so it has one timeout after that too.
+     * The time from which a token is late. No token is expected sooner than the votes on the anchor. One timeout after the anchor is ready remains
+     * for a command that was omitted before, which may have waited for the same predecessor, and if no command is ready yet.
      */
     private long getOmissionMicros(int index) {
         long timeoutMicros = Math.max(coordinator.roundTrips.getTimeoutMicros(shards[index]), anchorVoteMicros);
@@ -332,9 +336,10 @@ final class AnchoredProposal implements ActiveProposal, AnchoredOrder.Listener {
                 Math.max(
                         MAX_TIMEOUTS_BEFORE_OMISSION * timeoutMicros,
                         coordinator.settings.limits().minStallMicros()));
+        boolean hasGracePeriod = omissionCounts[index] > 0 || lastReadyMicros == 0;
         return Math.max(
                 roundStartMicros + limitMicros,
-                omissionCounts[index] > 0 && !needsSlowPath ? anchorReadyMicros + timeoutMicros : 0);
+                hasGracePeriod && !needsSlowPath ? anchorReadyMicros + timeoutMicros : 0);
     }
 
     /** The missing vote would decide between the paths, and is late. */
@@ -350,7 +355,8 @@ final class AnchoredProposal implements ActiveProposal, AnchoredOrder.Listener {
         }
         needsSlowPath = false;
         roundStartMicros = coordinator.scheduler.getNowMicros();
-        anchorOrderedMicros = Long.MAX_VALUE;
+        isAnchorOrdered = false;
+        lastReadyMicros = 0;
         anchorReadyMicros = Long.MAX_VALUE;
         omissionTimer.cancel();
         readyIndexes.clear();
@@ -377,7 +383,7 @@ final class AnchoredProposal implements ActiveProposal, AnchoredOrder.Listener {
 
     /** A transaction between the proposed timestamp and the accepted one waits for this one, which may wait for it in turn. */
     private void announceOrders() {
-        if (!unannouncedOrders.isEmpty() && anchorOrderedMicros < Long.MAX_VALUE) {
+        if (!unannouncedOrders.isEmpty() && isAnchorOrdered) {
             Commit commit = order.createOrder(unannouncedOrders.stream().toArray());
             announcedOrders.or(unannouncedOrders);
             announcedOrders.set(anchorIndex);
@@ -466,7 +472,7 @@ final class AnchoredProposal implements ActiveProposal, AnchoredOrder.Listener {
                 requests,
                 listener,
                 order.isSlow() ? Event.COMMAND_SLOW : Event.COMMAND_FAST,
-                anchorOrderedMicros);
+                Math.max(0, anchorReadyMicros - lastReadyMicros));
         coordinator.replace(id, proposal);
         proposal.start();
     }

@@ -38,7 +38,7 @@ final class CommandQueue implements ProposalListener {
     private static final int MAX_IN_FLIGHT = 2;
 
     /** The same for batches whose commands all have one token. Later ones vote and read while the first has its turn on that token. */
-    private static final int MAX_PIPELINE_DEPTH = 4;
+    private static final int MAX_PIPELINE_DEPTH = 8;
 
     enum Kind {
         /** The single-token commands of {@link #token}. */
@@ -72,6 +72,7 @@ final class CommandQueue implements ProposalListener {
     /** Whether most waiting commands have proved to share other tokens with the transactions in flight. */
     private boolean isPipelineBlocked;
 
+    private int pipelineDepth = MAX_IN_FLIGHT;
     private boolean isFlushScheduled;
 
     CommandQueue(Batcher batcher, long token, Kind kind) {
@@ -104,6 +105,8 @@ final class CommandQueue implements ProposalListener {
             long durationMicros =
                     batcher.scheduler.getNowMicros() - inFlight.getLast().startMicros();
             batcher.conflicts.onExecutedAlone(outcome.tokens(), durationMicros - waitMicros, waitMicros);
+        } else if (kind == Kind.CONTENDED_GROUP) {
+            adjustPipelineDepth(batch, waitMicros);
         }
         finishTransaction(batch, true);
     }
@@ -145,9 +148,21 @@ final class CommandQueue implements ProposalListener {
         finishTransaction(batch, false);
     }
 
+    /** Overlapping hides the time of the votes. A batch that waits longer than that after them shows that the chain is the limit. */
+    private void adjustPipelineDepth(List<Request> batch, long waitMicros) {
+        for (Proposed proposed : inFlight) {
+            if (proposed.batch() == batch) {
+                long voteMicros = batcher.scheduler.getNowMicros() - proposed.startMicros() - waitMicros;
+                pipelineDepth = Math.clamp(
+                        pipelineDepth + (waitMicros < voteMicros ? 1 : -1), MAX_IN_FLIGHT, MAX_PIPELINE_DEPTH);
+            }
+        }
+    }
+
     private void finishTransaction(List<Request> batch, boolean isExecuted) {
         hasExecutedLast = isExecuted;
         isPipelineBlocked = false;
+        pipelineDepth = isExecuted ? pipelineDepth : MAX_IN_FLIGHT;
         inFlight.removeIf(proposed -> proposed.batch() == batch);
         scheduleFlush();
     }
@@ -223,7 +238,7 @@ final class CommandQueue implements ProposalListener {
             return true;
         }
         boolean hasRoom =
-                isPipelined() ? inFlight.size() < MAX_PIPELINE_DEPTH : inFlight.size() < MAX_IN_FLIGHT && !isWaitLong();
+                isPipelined() ? inFlight.size() < pipelineDepth : inFlight.size() < MAX_IN_FLIGHT && !isWaitLong();
         return hasRoom && isWorthSecondTransaction();
     }
 

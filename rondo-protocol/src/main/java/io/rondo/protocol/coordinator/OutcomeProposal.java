@@ -1,12 +1,12 @@
 package io.rondo.protocol.coordinator;
 
-import io.rondo.protocol.message.ProposalStatus;
 import io.rondo.protocol.host.Event;
 import io.rondo.protocol.message.Accept;
 import io.rondo.protocol.message.Accepted;
 import io.rondo.protocol.message.Invalidate;
 import io.rondo.protocol.message.Message;
 import io.rondo.protocol.message.Outcome;
+import io.rondo.protocol.message.ProposalStatus;
 import io.rondo.protocol.message.Refusal;
 import io.rondo.protocol.message.StoreOutcome;
 import io.rondo.protocol.message.Vote;
@@ -41,7 +41,7 @@ final class OutcomeProposal implements ActiveProposal {
     private final List<Request> batch;
     private final List<Request> requests;
     private final ProposalListener listener;
-    private final long orderedMicros;
+    private final long waitMicros;
     private final Accept accept;
     private final Shards[] shards;
     private final Tally accepted;
@@ -62,6 +62,7 @@ final class OutcomeProposal implements ActiveProposal {
     /**
      * @param batch identifies the transaction to {@code listener}
      * @param requests those of {@code batch} that {@code outcome} includes
+     * @param waitMicros how long the rows of the other tokens have waited for those of the anchor
      */
     OutcomeProposal(
             Coordinator coordinator,
@@ -71,7 +72,7 @@ final class OutcomeProposal implements ActiveProposal {
             List<Request> requests,
             ProposalListener listener,
             Event path,
-            long orderedMicros) {
+            long waitMicros) {
         this.coordinator = coordinator;
         this.definition = definition;
         this.id = definition.id();
@@ -82,7 +83,7 @@ final class OutcomeProposal implements ActiveProposal {
         this.requests = requests;
         this.listener = listener;
         this.path = path;
-        this.orderedMicros = orderedMicros;
+        this.waitMicros = waitMicros;
         this.accept = new Accept(
                 id,
                 new long[] {anchorToken},
@@ -189,7 +190,7 @@ final class OutcomeProposal implements ActiveProposal {
         isDecided = true;
         retry.cancel();
         scheduleTimeout();
-        listener.onExecuted(batch, outcomeWithResults, coordinator.scheduler.getNowMicros() - orderedMicros);
+        listener.onExecuted(batch, outcomeWithResults, waitMicros);
         int resultCount = outcomeWithResults.results().size();
         IntList releasedIndexes = new IntArrayList();
         IntStream.range(0, resultCount).forEach(index -> awaitNextToken(index, releasedIndexes));

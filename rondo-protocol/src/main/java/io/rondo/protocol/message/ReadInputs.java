@@ -1,6 +1,5 @@
 package io.rondo.protocol.message;
 
-import java.util.ArrayList;
 import io.rondo.protocol.bytes.ByteReader;
 import io.rondo.protocol.bytes.ByteWriter;
 import io.rondo.protocol.codec.RowCodec;
@@ -8,6 +7,7 @@ import io.rondo.protocol.codec.TxnCodec;
 import io.rondo.protocol.row.Span;
 import io.rondo.protocol.txn.Dependencies;
 import io.rondo.protocol.txn.TxnId;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param maxBytes the limit on the rows of each token
  */
 public record ReadInputs(TxnId id, long micros, int maxBytes, List<TokenRead> reads) implements Message.ForTransaction {
-    /** @param dependencies null during the vote. The replica then waits for the dependencies that it knows itself. */
+    /** During the vote, {@code dependencies} is null, and the replica waits for those that it knows itself. */
     public record TokenRead(long token, @Nullable Dependencies dependencies, List<Span> spans) {
         void writeTo(ByteWriter buffer) {
             buffer.writeLong(token);

@@ -226,7 +226,7 @@ public final class Acceptor {
         Definition definition = entry == null ? null : entry.getTxn().getDefinition();
         if (entry != null
                 && definition != null
-                && definition.tokens().length > 1
+                && (definition.tokens().length > 1 || definition.hasAnchor())
                 && stalls.waitsForStalledTxn(entry.getTokenState(), definition, request)) {
             refuseBlocked(sender, request.id(), entry.getTokenState());
         }

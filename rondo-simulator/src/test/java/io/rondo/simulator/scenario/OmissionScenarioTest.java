@@ -151,6 +151,22 @@ class OmissionScenarioTest {
         assertThat(scenario.awaitAnswer(lostPurchase)).isEqualTo(new Operation.Answer.Failed(Failure.UNAVAILABLE));
     }
 
+    /** Node 7 has had no purchase, so its transaction has no anchor. */
+    @Test
+    void batchBehindAStuckTransactionOnItsAnchorReleasesItsBuyers() {
+        Interception votes = scenario.block(ofType(Vote.class).and(sentTo(7)));
+        scenario.append(7, TOKEN_A, TOKEN_B);
+        scenario.runUntil(() -> votes.getPayloads().size() == 6);
+        IntStream.of(4, 5, 6, 7).forEach(scenario::crash);
+        submitPurchases(TOKEN_A);
+        scenario.runFor(MILLISECOND);
+        Operation write = scenario.append(2, TOKEN_A + buyerCount);
+        scenario.runFor(SECOND / 2);
+
+        assertThat(write.isSuccessful()).isTrue();
+        scenario.finish();
+    }
+
     @Test
     void batchSendsEachNodeOnlyItsOwnTokensInOneRead() {
         Interception reads = scenario.observe(ofType(ReadInputs.class));
