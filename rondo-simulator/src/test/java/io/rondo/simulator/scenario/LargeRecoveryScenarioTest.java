@@ -65,7 +65,6 @@ class LargeRecoveryScenarioTest {
             scenario.runFor(SECOND);
         }
 
-        KnownBug.expectFailure(
-                "X206", () -> assertThat(links.getByteCount() / ROW_BYTES).isLessThanOrEqualTo(MAX_COPY_COUNT));
+        assertThat(links.getByteCount() / ROW_BYTES).isLessThanOrEqualTo(MAX_COPY_COUNT);
     }
 }
