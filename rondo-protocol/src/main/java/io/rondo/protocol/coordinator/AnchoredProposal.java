@@ -331,8 +331,8 @@ final class AnchoredProposal implements ActiveProposal, AnchoredOrder.Listener {
      */
     private long getOmissionMicros(int index) {
         long timeoutMicros = Math.max(coordinator.roundTrips.getTimeoutMicros(shards[index]), anchorVoteMicros);
-        long limitMicros = (long) Math.min(
-                Math.scalb((double) MIN_TIMEOUTS_BEFORE_OMISSION * timeoutMicros, omissionCounts[index]),
+        long limitMicros = Math.min(
+                (MIN_TIMEOUTS_BEFORE_OMISSION * timeoutMicros) << Math.min(omissionCounts[index], Short.SIZE),
                 Math.max(
                         MAX_TIMEOUTS_BEFORE_OMISSION * timeoutMicros,
                         coordinator.settings.limits().minStallMicros()));
