@@ -252,7 +252,7 @@ final class Components {
         frontierFetcher = new FrontierFetcher(
                 ring, scheduler, roundTrips, state, decisions, watermarks, resolver, this::skipLostFrontier);
         waits = new DependencyWaits(settings, ring, scheduler, roundTrips, retransmitter, state, frontierFetcher);
-        partSource = new PartSource(ring, throttle, outbox, observer, state, waits, resolver);
+        partSource = new PartSource(ring, replicator, outbox, observer, state, waits, resolver);
         StallDetector stalls = new StallDetector(settings, ring, scheduler, roundTrips, state, waits);
         voteDeferral =
                 new VoteDeferral(settings.limits(), ring, scheduler, failureDetector, observer, state, waits, stalls);

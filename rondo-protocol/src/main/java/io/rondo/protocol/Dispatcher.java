@@ -304,10 +304,13 @@ final class Dispatcher {
     private void onOutcomeDecided(Address sender, OutcomeDecided decided) {
         TxnState txn = components.state.findTxn(decided.id(), decided.anchorToken());
         byte[] accepted = txn == null ? null : txn.findAcceptedOutcome();
-        if (accepted != null) {
-            onOutcome(sender, StoreOutcome.decode(accepted));
-        } else if (txn != null && txn.getUnreplicatedOutcome() != null) {
+        byte[] encoded = accepted != null
+                ? accepted
+                : components.resolver.findRecoveredOutcome(decided.id(), decided.anchorToken());
+        if (txn != null && txn.getUnreplicatedOutcome() != null) {
             onOutcome(sender, txn.getUnreplicatedOutcome());
+        } else if (encoded != null) {
+            onOutcome(sender, StoreOutcome.decode(encoded));
         }
     }
 

@@ -33,9 +33,7 @@ public final class Campaign {
     /** The events that only a recovery with data loss causes, which no campaign includes. */
     private static final Set<Enum<?>> LOSS_EVENTS = Set.of(
             Event.RECOVERY_FOUND_LOST_PART,
-            Event.LOST_FRONTIER_SKIPPED,
-            Event.PART_QUERY_ANSWERED,
-            Event.RECOVERY_FOUND_NO_PART);
+            Event.LOST_FRONTIER_SKIPPED);
 
     private static final Set<Enum<?>> ARCHIVE_EVENTS =
             Set.of(Event.ARCHIVE_TAKEOVER, Event.UNSEALED_OUTCOMES_DISCARDED);

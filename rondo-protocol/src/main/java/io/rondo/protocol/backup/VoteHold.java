@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /**
  * Suspends an engine's proposals, votes and acceptances while a backup chooses its points, and then fences each range at its
@@ -121,6 +122,10 @@ public final class VoteHold {
     }
 
     private List<Integer> getDataRangeIndexes(Definition definition) {
+        if (definition.id().isSliced()) {
+            // The slice does not show the other ranges, whose replicas may vote only after their fences.
+            return IntStream.range(0, ring.getRanges().dataRangeCount()).boxed().toList();
+        }
         return Arrays.stream(definition.tokens())
                 .mapToInt(ring::getRange)
                 .filter(this::isDataRange)

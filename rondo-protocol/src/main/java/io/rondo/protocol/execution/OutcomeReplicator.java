@@ -167,6 +167,9 @@ public final class OutcomeReplicator {
 
         void start() {
             outbox.deliverLocally(outcome);
+            if (outcome.id().isSliced()) {
+                outbox.sendToReplicas(new OutcomeDecided(outcome.id(), outcome.getAnchorToken()));
+            }
             if (delayMicros == 0 || Address.ofCoordinator(outcome.id()).equals(self.getAddress())) {
                 broadcastOutcome();
             } else {
@@ -222,9 +225,9 @@ public final class OutcomeReplicator {
         private void broadcastOutcome() {
             sentMicros = scheduler.getNowMicros();
             retry.markSent();
-            anchorRetry.markSent();
+
             if (outcome.id().isSliced()) {
-                outbox.sendToReplicas(new OutcomeDecided(outcome.id(), outcome.getAnchorToken()));
+
                 outbox.sendToReplicas(outcome.selectParts(IntStream.range(0, shards.length)
                         .filter(index -> index != outcome.anchorIndex())
                         .toArray()));

@@ -2,6 +2,7 @@ package io.rondo.protocol.recovery;
 
 import static java.util.Objects.requireNonNull;
 
+import io.rondo.protocol.execution.OutcomeReplicator;
 import io.rondo.protocol.host.Event;
 import io.rondo.protocol.host.Observer;
 import io.rondo.protocol.message.AnchorFinished;
@@ -9,7 +10,6 @@ import io.rondo.protocol.message.Invalidate;
 import io.rondo.protocol.message.Message;
 import io.rondo.protocol.message.PartQuery;
 import io.rondo.protocol.message.StoreOutcome;
-import io.rondo.protocol.message.StoreParts;
 import io.rondo.protocol.replica.DependencyWaits;
 import io.rondo.protocol.ring.Ring;
 import io.rondo.protocol.runtime.Address;
@@ -34,7 +34,7 @@ public final class PartSource {
     private record Asker(Address address, PartQuery query) {}
 
     private final Ring ring;
-    private final TransferThrottle throttle;
+    private final OutcomeReplicator replicator;
     private final Outbox outbox;
     private final Observer observer;
     private final ReplicaState state;
@@ -44,14 +44,14 @@ public final class PartSource {
 
     public PartSource(
             Ring ring,
-            TransferThrottle throttle,
+            OutcomeReplicator replicator,
             Outbox outbox,
             Observer observer,
             ReplicaState state,
             DependencyWaits waits,
             Resolver resolver) {
         this.ring = ring;
-        this.throttle = throttle;
+        this.replicator = replicator;
         this.outbox = outbox;
         this.observer = observer;
         this.state = state;
@@ -90,20 +90,23 @@ public final class PartSource {
     private boolean tryAnswer(Asker asker) {
         PartQuery query = asker.query();
         RangeState range = findAnchorRange(query);
-        Message answer = range == null ? null : findAnswer(range, query);
-        if (answer != null
-                && (!(answer instanceof StoreParts parts) || throttle.tryStartReply(asker.address(), parts))) {
+        TxnState txn = state.findTxn(query.id(), query.anchorToken());
+        StoreOutcome whole = txn == null ? null : txn.getUnreplicatedOutcome();
+        Message answer = range == null ? null : findAnswer(range, query, txn, whole);
+        if (whole != null && answer != null && TransferThrottle.isLarge(answer)) {
+            // The asker tries each replica of the anchor, and their replications take turns.
+            replicator.replicate(whole);
+        } else if (answer != null) {
             observer.countEvent(Event.PART_QUERY_ANSWERED);
             outbox.send(asker.address(), answer);
         }
         return answer != null;
     }
 
-    private @Nullable Message findAnswer(RangeState range, PartQuery query) {
+    private @Nullable Message findAnswer(
+            RangeState range, PartQuery query, @Nullable TxnState txn, @Nullable StoreOutcome whole) {
         TxnId id = query.id();
         long anchorToken = query.anchorToken();
-        TxnState txn = state.findTxn(id, anchorToken);
-        StoreOutcome whole = txn == null ? null : txn.getUnreplicatedOutcome();
         int index = whole == null ? -1 : Arrays.binarySearch(whole.tokens(), query.token());
         if (whole != null && index >= 0) {
             return whole.selectParts(new int[] {index});

@@ -107,6 +107,10 @@ public final class Recoverer {
             }
         }
 
+        byte @Nullable [] findOutcome() {
+            return outcome != null || recovery == null ? outcome : recovery.findOutcome();
+        }
+
         void onDecision() {
             recovery = null;
         }
@@ -212,7 +216,7 @@ public final class Recoverer {
             nextRecoveryMicros = scheduler.getNowMicros() + backoffMicros + random.nextLong(backoffMicros);
             long origin = TxnId.createOrigin(self.getNodeId(), self.getIncarnation(), 0);
             Ballot ballot = new Ballot(++highestRound, origin, self.createSequence());
-            outcome = outcome != null || recovery == null ? outcome : recovery.findOutcome();
+            outcome = findOutcome();
             recovery = new Recovery(
                     settings,
                     ring,

@@ -246,6 +246,12 @@ public final class Resolver {
         }
     }
 
+    /** The encoded outcome of a sliced transaction, if a recovery of this engine has it. */
+    public byte @Nullable [] findRecoveredOutcome(TxnId id, long anchorToken) {
+        Resolution resolution = findResolution(id, anchorToken);
+        return resolution == null ? null : resolution.ballots.findOutcome();
+    }
+
     public void onAnchorFinished(AnchorFinished reply) {
         Resolution resolution = findResolution(reply.id(), reply.token());
         if (resolution != null) {

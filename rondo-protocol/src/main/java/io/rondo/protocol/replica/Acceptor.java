@@ -7,6 +7,7 @@ import io.rondo.protocol.message.Accept;
 import io.rondo.protocol.message.Accepted;
 import io.rondo.protocol.message.Invalidate;
 import io.rondo.protocol.message.Message;
+import io.rondo.protocol.message.OutcomeDecided;
 import io.rondo.protocol.message.PreAccept;
 import io.rondo.protocol.message.Promise;
 import io.rondo.protocol.message.ReadRows;
@@ -149,6 +150,9 @@ public final class Acceptor {
             }
             return;
         }
+        if (request.value().isReference() && announceOutcome(sender, request)) {
+            return;
+        }
         if (respondIfDecided(sender, request, () -> onAccept(sender, request))) {
             return;
         }
@@ -177,6 +181,9 @@ public final class Acceptor {
     }
 
     public void onRecover(Address sender, Recover request) {
+        if (request.hasOutcome() && announceOutcome(sender, request)) {
+            return;
+        }
         if (respondIfDecided(sender, request, () -> onRecover(sender, request))) {
             return;
         }
@@ -209,6 +216,16 @@ public final class Acceptor {
             accepted = accepted.toReference();
         }
         outbox.send(sender, new Promise(id, request.ballot(), accepted, definition, tokens));
+    }
+
+    /** Tells a sender that has the outcome of a sliced transaction that it is decided, if this replica would otherwise send it whole. */
+    private boolean announceOutcome(Address sender, Message.ForTransaction request) {
+        TxnState txn = state.findTxn(request.id(), request.tokens()[0]);
+        boolean isDecided = txn != null && txn.getUnreplicatedOutcome() != null;
+        if (isDecided) {
+            outbox.send(sender, new OutcomeDecided(request.id(), request.tokens()[0]));
+        }
+        return isDecided;
     }
 
     /** The value of {@code request} with the outcome that this replica has accepted earlier, or null if it has none. */

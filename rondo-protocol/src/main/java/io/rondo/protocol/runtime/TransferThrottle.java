@@ -101,6 +101,11 @@ public final class TransferThrottle {
         return (1 + getVoterIndex(tokens) + TURNS_PER_LOOP * loopRank) * turnMicros;
     }
 
+    /** Whether the copies of {@code message} need turns. */
+    public static boolean isLarge(Message message) {
+        return countBytes(message) >= MIN_LARGE_BYTES;
+    }
+
     private static boolean isLarge(long byteCount, long[] tokens) {
         return byteCount >= MIN_LARGE_BYTES && tokens.length > 1;
     }

@@ -15,6 +15,7 @@ import io.rondo.protocol.backup.BackupRequest;
 import io.rondo.protocol.backup.HoldReport;
 import io.rondo.protocol.backup.VoteHold;
 import io.rondo.protocol.backup.WriteBlocks;
+import io.rondo.protocol.message.Vote;
 import io.rondo.protocol.ring.NodeSet;
 import io.rondo.protocol.row.Keys;
 import java.util.ArrayList;
@@ -161,6 +162,19 @@ class BackupScenarioTest {
         var _ = scenario.block(_ -> true);
         var _ = scenario.append(1, TOKEN_A, TOKEN_B);
         scenario.runFor(MILLISECOND);
+        assertThat(choosePoints(1, 2, 4, 5)).isEmpty();
+    }
+
+    /** Only the anchor has voted, so the buyer's replicas could vote above their point, and the anchor's below theirs. */
+    @Test
+    void undecidedSliceBetweenDifferentPointsPreventsThem() {
+        scenario = SliceScenarioTest.startDrop(NodeSet.of(4, 5, 6));
+        scenario.getMachine(7).setClockOffsetMicros(60 * SECOND);
+        var _ = scenario.block(Packets.sentTo(4, 5, 6));
+        Interception votes = scenario.observe(
+                packet -> packet.payload() instanceof Vote vote && vote.id().isSliced());
+        var _ = scenario.append(7, TOKEN_A, TOKEN_B);
+        scenario.runUntil(() -> votes.getPayloads().size() == 3);
         assertThat(choosePoints(1, 2, 4, 5)).isEmpty();
     }
 

@@ -20,8 +20,8 @@ import org.junit.jupiter.api.Test;
 class LargeRecoveryScenarioTest {
     private static final int ROW_BYTES = 4_000_000;
 
-    /** The same crash causes about 20 copies if the transaction has no anchor. */
-    private static final int MAX_COPY_COUNT = 40;
+    /** One from each replica of the anchor to each of the buyer. The same crash causes about 20 if the transaction has no anchor. */
+    private static final int MAX_COPY_COUNT = 9;
 
     private final Scenario scenario = new Scenario(7, NodeSet.of(1, 2, 3), NodeSet.of(4, 5, 6));
 

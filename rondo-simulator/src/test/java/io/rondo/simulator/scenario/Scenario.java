@@ -387,6 +387,10 @@ final class Scenario {
         return cluster.getMessageCount();
     }
 
+    ProtocolChecker getChecker() {
+        return checker;
+    }
+
     FinalChecks getFinalChecks() {
         return finalChecks;
     }
