@@ -2,6 +2,7 @@
 
 - **Found by** a tester (a model), on release 0.7.0.
 - **Symptom.** On links of 100 Mbit/s, a buyer with a row of 15 MB made a purchase in a drop, and the coordinator crashed. A storm like that of [X205](X205-large-write-on-a-slow-link.md) followed, although every range had a majority.
-- **Cause.** In each ballot, every replica of the anchor journals the accepted outcome again and returns it in its promise. The delay between ballots depends on the size of the definition, not of the outcome.
-- **Fix:** none yet.
-- **Test.** `LargeRecoveryScenarioTest.largeOutcomeOfAnAnchorIsCopiedFewTimesAfterACrash` expects the failure. It counted 88 copies, and 22 without an anchor.
+- **Cause.** The replicas of every token recovered the anchor. In each ballot, each replica of the anchor returned the accepted outcome in its promise and got it back in `Accept`, and each decision sent it to all nodes.
+- **Fix.** With [slices](../slices.md), only the anchor's replicas recover it, and their messages refer to an outcome that the receiver has. A large part goes only to its own replicas, from one replica of the anchor at a time.
+- **Cost.** A large part waits for its sender's turn, 0.2 s for each MB. A transaction that a coordinator of 0.7.0 has proposed is recovered as before.
+- **Test.** `LargeRecoveryScenarioTest.largeOutcomeOfAnAnchorIsCopiedFewTimesAfterACrash` counted 88 copies, and now 6. Three are needed.
