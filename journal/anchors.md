@@ -48,4 +48,5 @@ That is the unprotected start above, so the scenario now sells one row throughou
 1. A row is unprotected until each coordinator has seen eight purchases of it, or eight times as many as of one buyer.
 2. A mixed batch without an anchor still blocks the tokens of all its commands.
 3. An outcome that a lost range has not stored keeps the anchor from evicting, until its range refuses writes at 131,072 transactions. That takes about nine minutes at 250 batches a second.
-4. The outcome reaches the anchor twice, in `Accept` and in `StoreOutcome`.
+
+[Slices](slices.md) have since replaced the messages of this design.

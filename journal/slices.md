@@ -1,0 +1,39 @@
+# Slices of a drop's batch
+
+**Problem.** A batch of a drop went whole to every node of it, in `PreAccept`, `Accept`, `Commit` and `StoreOutcome`, and each of them could recover it. On 300 nodes the drop
+[sold 54 a second](time-at-full-size.md) while it filled the network. And one refused buyer invalidated 1,024 commands, because a transaction had one decision.
+
+**Design.** A flag in the ID marks a transaction as sliced. A replica keeps a separate `TxnState` for each of its tokens, with a definition of that token and the anchor. `Outbox` cuts every message to its receiver's
+tokens, so no sender can forget to. [The protocol](../docs/protocol.md#commit) has the four rules by which a token learns its fate from the anchor.
+
+| Representation | Result |
+|---|---|
+| One state, with a flag for each omitted token | A recovery by ID alone, a barrier's verdict and "no record" each infer "invalid everywhere" from one token. All would need new rules, and an omitted token could name the transaction as its frontier. |
+| A child ID for each token | Those rules stay true. But the coordinator, the feed and the checkers would have to map children to their parent. |
+| One ID, and one state for each token (chosen) | Those rules stay true token by token. The flag must be in the ID, because a notice, a survey or a barrier creates the state from an ID alone. |
+
+## What slices cannot do
+
+**Trades.** After the loss of the anchor, each token decides alone. A command on two other tokens could then be half applied on healthy ranges. A part merges the writes of all commands on its token, so preventing that takes
+the outcome of a whole connected group. So every command of a sliced batch has the anchor, and batches of trades still travel whole.
+
+**Markers for request IDs.** A slice has no commands, so a buyer that is omitted after that loss gets no record "outcome unknown", and the ID is `ABORTED` there. No client was told otherwise, because it is answered only once its buyer's majority has the part.
+If the survivor knew the outcome, and could not reach the buyer during the 5 s before `recover-range`, the same ID is `APPLIED` on the drop's row.
+
+## Three holes that were closed on paper
+
+| Hole | Rule | Test |
+|---|---|---|
+| A replica is lost with the anchor after it alone has applied a part. A successor names that part as its predecessor, and waits for good. | A barrier lists all that can commit below the part. Once those are resolved, the token passes it. Committing an empty part would need its timestamp, and an acceptance of every replica. | `successorOfALostPartIsApplied` |
+| A backup compares the points of an undecided transaction's ranges, which a slice does not show. | An undecided slice counts as having every range. | `undecidedSliceBetweenDifferentPointsPreventsThem` |
+| No `Commit` announces an order at `t0`, so two transactions of one microsecond would wait for each other. | A sliced transaction whose `t0` is above the waiter's timestamp does not block it. | none |
+
+## Evidence
+
+EVIDENCE
+
+## What remains
+
+1. The whole outcome goes to three nodes, at about 420 bytes a purchase in the load simulator, and each journals it twice: when it accepts it and when it is decided.
+2. While the anchor has no majority, the buyers of its undecided batches are blocked if their coordinator has proposed the outcome or has failed.
+3. A part that a lost range has not stored keeps the anchor from evicting, [as before](anchors.md#what-remains).
