@@ -26,7 +26,7 @@ If the survivor knew the outcome, and could not reach the buyer during the 5 s b
 |---|---|---|
 | A replica is lost with the anchor after it alone has applied a part. A successor names that part as its predecessor, and waits for good. | A barrier lists all that can commit below the part. Once those are resolved, the token passes it. Committing an empty part would need its timestamp, and an acceptance of every replica. | `successorOfALostPartIsApplied` |
 | A backup compares the points of an undecided transaction's ranges, which a slice does not show. | An undecided slice counts as having every range. | `undecidedSliceBetweenDifferentPointsPreventsThem` |
-| No `Commit` announces an order at `t0`, so two transactions of one microsecond would wait for each other. | A sliced transaction whose `t0` is above the waiter's timestamp does not block it. | none |
+| No `Commit` announces an order at `t0`, so two transactions of one microsecond would wait for each other. | A sliced transaction whose `t0` is above the waiter's timestamp does not block it. | `purchasesOfOneMicrosecondDoNotWaitForEachOther` |
 
 ## Evidence
 

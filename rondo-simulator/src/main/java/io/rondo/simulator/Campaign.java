@@ -31,9 +31,7 @@ public final class Campaign {
             Failure.CLOCK_UNCONFIRMED);
 
     /** The events that only a recovery with data loss causes, which no campaign includes. */
-    private static final Set<Enum<?>> LOSS_EVENTS = Set.of(
-            Event.RECOVERY_FOUND_LOST_PART,
-            Event.LOST_FRONTIER_SKIPPED);
+    private static final Set<Enum<?>> LOSS_EVENTS = Set.of(Event.RECOVERY_FOUND_LOST_PART, Event.LOST_FRONTIER_SKIPPED);
 
     private static final Set<Enum<?>> ARCHIVE_EVENTS =
             Set.of(Event.ARCHIVE_TAKEOVER, Event.UNSEALED_OUTCOMES_DISCARDED);

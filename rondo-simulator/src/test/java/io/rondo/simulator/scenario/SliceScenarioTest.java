@@ -31,6 +31,7 @@ import io.rondo.protocol.ring.NodeSet;
 import io.rondo.simulator.workload.Operation;
 import io.rondo.simulator.workload.Statement;
 import io.rondo.simulator.workload.TestRows;
+import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -147,6 +148,36 @@ class SliceScenarioTest {
 
         assertThat(scenario.readVersion(6, TOKEN_B)).isNotEqualTo(TestRows.NO_WRITER);
         scenario.finish();
+    }
+
+    /** Each coordinator votes yes, because its own proposal is open, and each transaction lists the other. */
+    @Test
+    void purchasesOfOneMicrosecondDoNotWaitForEachOther() {
+        Scenario run = new Scenario(6, NodeSet.of(1, 2, 3), NodeSet.of(4, 5, 6), Scenario.createAnchorSettings(1));
+        run.refuseForwardedCommands();
+        // Both coordinators then propose the microsecond after this write.
+        run.getMachine(4).setClockOffsetMicros(50 * MILLISECOND);
+        run.awaitSuccess(run.append(4, TOKEN_A));
+        run.runFor(MILLISECOND);
+        Interception proposals = run.block(ofType(PreAccept.class));
+        Operation first = run.append(1, TOKEN_A, TOKEN_B);
+        Operation second = run.append(2, TOKEN_A, TOKEN_B + 1);
+        run.runFor(MILLISECOND / 10);
+        assertThat(proposals.getPayloads().stream()
+                        .map(payload -> ((PreAccept) payload).id())
+                        .distinct())
+                .hasSize(2)
+                .allMatch(id -> id.isSliced()
+                        && id.micros()
+                                == ((PreAccept) proposals.getPayloads().getFirst())
+                                        .id()
+                                        .micros());
+        proposals.release();
+        run.runFor(5 * MILLISECOND);
+
+        assertThat(List.of(first, second)).allMatch(Operation::isSuccessful);
+        assertThat(run.getEventCount(Event.COMMAND_RETRIED)).isZero();
+        run.finish();
     }
 
     @Test
@@ -280,8 +311,10 @@ class SliceScenarioTest {
         scenario.runFor(5 * MILLISECOND);
 
         long startMicros = scenario.getNowMicros();
-assertThat(scenario.readVersion(3, TOKEN_A + 1)).isEqualTo(purchase.getId());
-assertThat(scenario.getNowMicros() - startMicros).as("time without a catch-up").isLessThan(100 * MILLISECOND);
+        assertThat(scenario.readVersion(3, TOKEN_A + 1)).isEqualTo(purchase.getId());
+        assertThat(scenario.getNowMicros() - startMicros)
+                .as("time without a catch-up")
+                .isLessThan(100 * MILLISECOND);
         scenario.finish();
     }
 
