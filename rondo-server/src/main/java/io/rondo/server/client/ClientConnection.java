@@ -164,7 +164,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
     public void handlerRemoved(ChannelHandlerContext context) {
         handshakeTimer.cancel(false);
         session.markClosed();
-        processor.recordClose(session, drain != null && pendingRequests.getCount() == 0);
+        processor.recordClose(session, drain != null && !drain.isAwaitingRequest() && pendingRequests.getCount() == 0);
         reader.close();
     }
 
@@ -287,17 +287,33 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
 
     /** Refuses new requests, which drivers then send elsewhere, and closes once all are answered. */
     void drain() {
+        loop.execute(() -> startDrain().requireClose());
+    }
+
+    /** Like {@link #drain}, but an idle connection of the Java driver stays open until its next request or {@link #cancelDrain}. */
+    void drainUnlessIdle() {
+        loop.execute(this::startDrain);
+    }
+
+    void cancelDrain() {
         loop.execute(() -> {
-            if (drain == null) {
-                drain = new ConnectionDrain(
-                        session.getDriver(),
-                        isControlConnection(),
-                        channel.eventLoop(),
-                        (streamId, error) -> respond(streamId, processor.toError(error), List.of()),
-                        this::scheduleFlush);
+            if (drain != null && drain.isCancellable()) {
+                drain = null;
             }
-            scheduleFlush();
         });
+    }
+
+    private ConnectionDrain startDrain() {
+        if (drain == null) {
+            drain = new ConnectionDrain(
+                    session.getDriver(),
+                    isControlConnection(),
+                    channel.eventLoop(),
+                    (streamId, error) -> respond(streamId, processor.toError(error), List.of()),
+                    this::scheduleFlush);
+        }
+        scheduleFlush();
+        return drain;
     }
 
     /** Does not need the loop. Thread-safe. */

@@ -106,10 +106,10 @@ public final class ClientInitializer extends ChannelInitializer<Channel> {
         return awaitDisconnection();
     }
 
-    /** While this is false, new connections are refused, and the open ones are drained. */
+    /** While this is false, new connections are refused, and the open ones are drained once they are in use. */
     public synchronized void setAllowsConnections(boolean isAllowed) {
-        if (allowsConnections && !isAllowed) {
-            drainOpenConnections();
+        if (allowsConnections != isAllowed) {
+            connections.forEach(isAllowed ? ClientConnection::cancelDrain : ClientConnection::drainUnlessIdle);
         }
         allowsConnections = isAllowed;
     }

@@ -23,6 +23,8 @@ final class ConnectionDrain {
 
     private enum Phase {
         AWAITING_RESPONSES,
+        /** No request has diverted the driver yet, so it could send one during the close. */
+        AWAITING_REQUEST,
         HOLDING,
         FINISHED
     }
@@ -34,6 +36,7 @@ final class ConnectionDrain {
     private final Runnable onRelease;
     private final List<RequestFrame> heldFrames = new ArrayList<>();
     private Phase phase = Phase.AWAITING_RESPONSES;
+    private boolean mayStayOpen = true;
 
     /**
      * @param responder receives the stream ID and the error of each refused request
@@ -58,10 +61,26 @@ final class ConnectionDrain {
      */
     boolean tryFinish() {
         if (prefersIdleReplica && phase == Phase.AWAITING_RESPONSES) {
-            phase = Phase.HOLDING;
-            var _ = loop.schedule(this::releaseRefusals, HOLD_MILLIS, TimeUnit.MILLISECONDS);
+            phase = Phase.AWAITING_REQUEST;
         }
-        return phase != Phase.HOLDING;
+        if (isAwaitingRequest() && !mayStayOpen) {
+            startHolding();
+        }
+        return !isAwaitingRequest() && phase != Phase.HOLDING;
+    }
+
+    /** Makes the connection close even if it is idle. */
+    void requireClose() {
+        mayStayOpen = false;
+    }
+
+    boolean isAwaitingRequest() {
+        return phase == Phase.AWAITING_REQUEST;
+    }
+
+    /** Whether the connection may serve again, as if the drain had not begun. */
+    boolean isCancellable() {
+        return mayStayOpen && phase.compareTo(Phase.HOLDING) < 0;
     }
 
     /**
@@ -69,6 +88,9 @@ final class ConnectionDrain {
      * close. When the {@code PREPARE} fails, the request goes to the next node, idempotent or not.
      */
     void refuseRequest(RequestFrame frame) {
+        if (isAwaitingRequest()) {
+            startHolding();
+        }
         if (phase == Phase.HOLDING) {
             heldFrames.add(frame);
             return;
@@ -85,6 +107,11 @@ final class ConnectionDrain {
                                         && !(frame.message() instanceof Prepare),
                                 frame.hasPagingState(),
                                 "This node is closing the connection; nothing was applied"));
+    }
+
+    private void startHolding() {
+        phase = Phase.HOLDING;
+        var _ = loop.schedule(this::releaseRefusals, HOLD_MILLIS, TimeUnit.MILLISECONDS);
     }
 
     private void releaseRefusals() {

@@ -301,6 +301,37 @@ class NativeProtocolTest {
         }
     }
 
+    /** Only a request in flight keeps the driver from sending another one, which the close would fail. */
+    @Test
+    void sickNodeClosesAConnectionOfTheJavaDriverOnlyBehindARequest() throws Exception {
+        try (RawClient used = new RawClient(node.address);
+                RawClient unused = new RawClient(node.address);
+                RawClient late = new RawClient(node.address)) {
+            for (RawClient driver : List.of(used, unused, late)) {
+                driver.call(new Startup(Map.of("DRIVER_NAME", "Apache Cassandra Java Driver")));
+            }
+            Execute execute =
+                    new Execute(((Prepared) used.call(new Prepare(SELECT))).preparedQueryId, QueryOptions.DEFAULT);
+
+            node.initializer.setAllowsConnections(false);
+            CompletableFuture.runAsync(() -> {}, node.loop).get();
+
+            // The second connection stays idle for as long as the request of the first is held.
+            for (RawClient driver : List.of(used, late)) {
+                assertError(driver.call(execute), ErrorCode.UNPREPARED, "no prepared statement");
+                assertThat(driver.isClosedByServer()).isTrue();
+            }
+            node.initializer.setAllowsConnections(true);
+            CompletableFuture.runAsync(() -> {}, node.loop).get();
+            assertThat(unused.call(execute)).isInstanceOf(Rows.class);
+
+            node.initializer.setAllowsConnections(false);
+            node.initializer.drainOpenConnections();
+            node.initializer.setAllowsConnections(true);
+            assertThat(unused.isClosedByServer()).as("a stop needs no request").isTrue();
+        }
+    }
+
     @Test
     @EnabledOnOs(OS.LINUX)
     void connectionOfABlockedLoopEndsFromAnotherThread() throws Exception {
