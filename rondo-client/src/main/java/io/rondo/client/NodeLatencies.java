@@ -10,7 +10,7 @@ import java.util.concurrent.TimeUnit;
  * concurrent samples may overwrite each other.
  */
 final class NodeLatencies {
-    /** It spans the time from a sick node's first refusal until it closes its connections. */
+    /** It exceeds the time for which a sick node holds a request before it closes the connection. */
     private static final long LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private static final int SMOOTHING_SAMPLE_COUNT = 32;
@@ -20,20 +20,25 @@ final class NodeLatencies {
 
     private static final class Estimate {
         volatile long meanNanos;
-        volatile long expiryNanos;
-        volatile long refusalExpiryNanos;
+        volatile long responseNanos;
+        volatile boolean isRefusing;
+        volatile long nextProbeNanos;
 
         Estimate(long nowNanos) {
-            expiryNanos = nowNanos;
-            refusalExpiryNanos = nowNanos;
+            responseNanos = nowNanos - LIFETIME_NANOS;
         }
 
         boolean isCurrent(long nowNanos) {
-            return expiryNanos - nowNanos > 0;
+            return nowNanos - responseNanos < LIFETIME_NANOS;
         }
 
-        boolean isRefusing(long nowNanos) {
-            return refusalExpiryNanos - nowNanos > 0;
+        /** Whether one request may find out if the refusals have ended. */
+        boolean tryStartProbe(long nowNanos) {
+            boolean isDue = nowNanos - nextProbeNanos >= 0;
+            if (isDue) {
+                nextProbeNanos = nowNanos + LIFETIME_NANOS;
+            }
+            return isDue;
         }
     }
 
@@ -43,26 +48,39 @@ final class NodeLatencies {
         Estimate estimate = getEstimate(node, nowNanos);
         long meanNanos = estimate.isCurrent(nowNanos) ? estimate.meanNanos : latencyNanos;
         estimate.meanNanos = meanNanos + (latencyNanos - meanNanos) / SMOOTHING_SAMPLE_COUNT;
-        estimate.expiryNanos = nowNanos + LIFETIME_NANOS;
+        estimate.responseNanos = nowNanos;
+        estimate.isRefusing = false;
     }
 
     void recordRefusal(Node node, long nowNanos) {
-        getEstimate(node, nowNanos).refusalExpiryNanos = nowNanos + LIFETIME_NANOS;
+        Estimate estimate = getEstimate(node, nowNanos);
+        estimate.nextProbeNanos = nowNanos + LIFETIME_NANOS;
+        estimate.isRefusing = true;
     }
 
     void removeNode(Node node) {
         estimates.remove(node);
     }
 
-    /** Whether {@code node} has recently refused a request and {@code other} has not, or responds far later. */
-    boolean isMuchSlower(Node node, Node other, long nowNanos) {
+    /**
+     * Whether the next request should skip {@code node}, which refuses requests or responds far later than {@code other}.
+     *
+     * @param pendingCount the requests in flight at {@code node}
+     * @param otherPendingCount those at {@code other}
+     */
+    boolean shouldSkip(Node node, int pendingCount, Node other, int otherPendingCount, long nowNanos) {
         Estimate estimate = getEstimate(node, nowNanos);
         Estimate otherEstimate = getEstimate(other, nowNanos);
-        return !otherEstimate.isRefusing(nowNanos)
-                && (estimate.isRefusing(nowNanos)
-                        || (estimate.isCurrent(nowNanos)
-                                && otherEstimate.isCurrent(nowNanos)
-                                && estimate.meanNanos > SLOWNESS_FACTOR * otherEstimate.meanNanos));
+        if (estimate.isRefusing || otherEstimate.isRefusing) {
+            return !otherEstimate.isRefusing && !estimate.tryStartProbe(nowNanos);
+        } else if (!estimate.isCurrent(nowNanos) || !otherEstimate.isCurrent(nowNanos)) {
+            return false;
+        }
+        // A node that has just failed keeps its low mean.
+        long silenceNanos = otherPendingCount == 0 ? 0 : nowNanos - otherEstimate.responseNanos;
+        double ratio = (double) estimate.meanNanos / Math.max(otherEstimate.meanNanos, silenceNanos);
+        // The counts keep one pause of a node from moving all of its load.
+        return ratio > SLOWNESS_FACTOR && ratio * ratio * (pendingCount + 1) > otherPendingCount + 1;
     }
 
     private Estimate getEstimate(Node node, long nowNanos) {

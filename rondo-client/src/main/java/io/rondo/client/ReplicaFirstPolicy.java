@@ -82,7 +82,8 @@ public final class ReplicaFirstPolicy extends DefaultLoadBalancingPolicy {
     /** A node that is about to close a connection holds its responses until the driver finds it unhealthy. */
     private boolean shouldAvoid(Node node, Node next, Session session) {
         long nowNanos = nanoTime();
-        return (latencies.isMuchSlower(node, next, nowNanos) || isUnhealthy(node, session, nowNanos))
+        return (latencies.shouldSkip(node, getInFlight(node, session), next, getInFlight(next, session), nowNanos)
+                        || isUnhealthy(node, session, nowNanos))
                 && !isUnhealthy(next, session, nowNanos);
     }
 }

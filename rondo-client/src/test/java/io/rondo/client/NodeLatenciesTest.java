@@ -18,12 +18,12 @@ class NodeLatenciesTest {
     void slowNodeIsAvoidedUntilItsEstimateExpires() {
         latencies.recordResponse(first, 5_000_000, 0);
         latencies.recordResponse(second, 2_000_000, SECOND_NANOS / 2);
-        assertThat(latencies.isMuchSlower(first, second, SECOND_NANOS / 2)).isTrue();
-        assertThat(latencies.isMuchSlower(second, first, SECOND_NANOS / 2)).isFalse();
-        assertThat(latencies.isMuchSlower(first, second, SECOND_NANOS)).isFalse();
+        assertThat(latencies.shouldSkip(first, 0, second, 0, SECOND_NANOS / 2)).isTrue();
+        assertThat(latencies.shouldSkip(second, 0, first, 0, SECOND_NANOS / 2)).isFalse();
+        assertThat(latencies.shouldSkip(first, 0, second, 0, SECOND_NANOS)).isFalse();
 
         latencies.recordResponse(first, 3_000_000, SECOND_NANOS);
-        assertThat(latencies.isMuchSlower(first, second, SECOND_NANOS)).isFalse();
+        assertThat(latencies.shouldSkip(first, 0, second, 0, SECOND_NANOS)).isFalse();
     }
 
     @Test
@@ -31,7 +31,7 @@ class NodeLatenciesTest {
         latencies.recordResponse(first, 2_000_000, 0);
         latencies.recordResponse(second, 2_000_000, 0);
         latencies.recordResponse(first, 50_000_000, 0);
-        assertThat(latencies.isMuchSlower(first, second, 0)).isFalse();
+        assertThat(latencies.shouldSkip(first, 0, second, 0, 0)).isFalse();
     }
 
     @Test
@@ -39,8 +39,27 @@ class NodeLatenciesTest {
         latencies.recordResponse(first, 50_000_000, 0);
         latencies.recordResponse(second, 2_000_000, 0);
         latencies.recordRefusal(second, 0);
-        assertThat(latencies.isMuchSlower(first, second, 0)).isFalse();
-        assertThat(latencies.isMuchSlower(second, first, 0)).isTrue();
+        assertThat(latencies.shouldSkip(first, 0, second, 0, 0)).isFalse();
+        assertThat(latencies.shouldSkip(second, 0, first, 0, 0)).isTrue();
+    }
+
+    @Test
+    void refusingNodeGetsOneRequestAtATimeUntilItResponds() {
+        latencies.recordRefusal(first, 0);
+        assertThat(latencies.shouldSkip(first, 0, second, 0, SECOND_NANOS)).isFalse();
+        assertThat(latencies.shouldSkip(first, 0, second, 0, SECOND_NANOS)).isTrue();
+
+        latencies.recordResponse(first, 2_000_000, SECOND_NANOS);
+        assertThat(latencies.shouldSkip(first, 0, second, 0, SECOND_NANOS)).isFalse();
+    }
+
+    @Test
+    void silentOrCrowdedNodeGetsNoRequestsOfASlowOne() {
+        latencies.recordResponse(first, 6_000_000, 0);
+        latencies.recordResponse(second, 2_000_000, 0);
+        assertThat(latencies.shouldSkip(first, 0, second, 5, 0)).isTrue();
+        assertThat(latencies.shouldSkip(first, 0, second, 5, 4_000_000)).isFalse();
+        assertThat(latencies.shouldSkip(first, 0, second, 50, 0)).isFalse();
     }
 
     /** It serves only as a key. */
