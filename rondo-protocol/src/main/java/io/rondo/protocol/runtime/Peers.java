@@ -95,7 +95,10 @@ public final class Peers {
         queueDelay.addPeerDelay(nodeId, nowMicros - pong.sentMicros() - distanceMicros, nowMicros);
         peer.lastAnsweredPingMicros = Math.max(peer.lastAnsweredPingMicros, pong.sentMicros());
         // A peer that responds is sampled often, so that a timeout inflated by a fault recovers within a second.
-        advanceNextPing(peer);
+        // At an idle peer, overlapping pings would cause each other forever.
+        if (!peer.window.hasPendingPing() || peer.window.hasPendingRequest()) {
+            advanceNextPing(peer);
+        }
         startPingTimer(peer, nowMicros);
     }
 

@@ -54,6 +54,10 @@ final class RequestWindow {
         return pings.isEmpty() ? 0 : nowMicros - pings.element().sentMicros();
     }
 
+    boolean hasPendingRequest() {
+        return acknowledgedCount < requestCount;
+    }
+
     boolean hasPendingPing() {
         return !pings.isEmpty();
     }
