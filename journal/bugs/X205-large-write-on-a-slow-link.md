@@ -2,6 +2,7 @@
 
 - **Found by** a tester (a model), on release 0.7.0.
 - **Symptom.** On links of 100 Mbit/s, a client wrote a row of 15.7 MB a few times. The traffic had not ended 65 s later. That row was unreadable, and a quarter of the other writes failed.
-- **Cause.** `TransferThrottle` delays ballots only for transactions on several tokens, and the timeouts of `Recovery` and `Recoverer` ignore the size of the definition. Each ballot sends the definition again, which makes the next one late too.
-- **Fix:** none yet.
-- **Test.** `LargeRecoveryScenarioTest.largeDefinitionOfOneTokenIsRecoveredOnlyAfterItsTransferTime` expects the premature ballot. Only a script on real nodes shows the lasting storm.
+- **Cause.** Each ballot sent the definition again, and was replaced after at most 500 ms. So each made the next one late too.
+- **Fix.** [Later messages refer to the definition](../definition-references.md), and a replica that lacks it fetches it once. A ballot gets as much time as all before it.
+- **Cost.** Two message types, used from feature level 0.8. A replica that has missed `PreAccept` needs one more round trip to accept a transaction above 4 KiB.
+- **Tests.** `SlowRecoveryScenarioTest` and `LargeWriteLoadTest`.

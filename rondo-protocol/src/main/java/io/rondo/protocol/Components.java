@@ -33,6 +33,7 @@ import io.rondo.protocol.host.StreamingBudget;
 import io.rondo.protocol.message.Commit;
 import io.rondo.protocol.read.ReadBatcher;
 import io.rondo.protocol.read.Reader;
+import io.rondo.protocol.recovery.DefinitionExchange;
 import io.rondo.protocol.recovery.FrontierFetcher;
 import io.rondo.protocol.recovery.OutcomeSearch;
 import io.rondo.protocol.recovery.PartSource;
@@ -119,6 +120,7 @@ final class Components {
     final OutcomeReplicator replicator;
     final Executor executor;
     final Resolver resolver;
+    final DefinitionExchange definitions;
     final FrontierFetcher frontierFetcher;
     final PartSource partSource;
     final OutcomeSearch outcomeSearch;
@@ -387,6 +389,17 @@ final class Components {
                 host.largeRowTokens());
         forwardedCommands = new ForwardedCommandHandler(
                 batcher, commandDecoder, command -> rowDamage.isAnyLost(command.getReads()), healthReports::isServing);
+        definitions = new DefinitionExchange(
+                settings,
+                scheduler,
+                flowControl,
+                throttle,
+                outbox,
+                state,
+                decisions,
+                resolver,
+                coordinator::findDefinition,
+                dispatcher::dispatch);
         completion = new Completion(self, ring, observer, state, learner, watermarks, resolver);
         readBatcher = new ReadBatcher(admission, scheduler, observer, state, reader, rowDamage);
         barriers = new BarrierRounds(

@@ -19,6 +19,8 @@ import io.rondo.protocol.message.CommandRows;
 import io.rondo.protocol.message.Commit;
 import io.rondo.protocol.message.CrashVectorAck;
 import io.rondo.protocol.message.CrashVectorEnvelope;
+import io.rondo.protocol.message.DefinitionCopy;
+import io.rondo.protocol.message.DefinitionQuery;
 import io.rondo.protocol.message.DelegatedRead;
 import io.rondo.protocol.message.DiskReport;
 import io.rondo.protocol.message.Eviction;
@@ -58,6 +60,7 @@ import io.rondo.protocol.message.Refusal;
 import io.rondo.protocol.message.RepairRefusal;
 import io.rondo.protocol.message.RepairReply;
 import io.rondo.protocol.message.RepairRequest;
+import io.rondo.protocol.message.RepeatedDefinitions;
 import io.rondo.protocol.message.ResponseQuery;
 import io.rondo.protocol.message.ResponseReport;
 import io.rondo.protocol.message.RestartNotice;
@@ -108,6 +111,11 @@ final class Dispatcher {
         if (components.voteHold.isActive()
                 && (message instanceof PreAccept || message instanceof Accept || message instanceof Survey)) {
             parked.addMessage(sender, message);
+            return;
+        }
+        Definition repeated = RepeatedDefinitions.findDefinition(message);
+        if (repeated != null && repeated.isReference()) {
+            components.definitions.onReference(sender, message, repeated);
             return;
         }
         switch (message) {
@@ -249,6 +257,8 @@ final class Dispatcher {
                 components.voteDeferral.onReport(report.query());
             }
             case Promise promise -> components.resolver.onPromise(sender, promise);
+            case DefinitionQuery query -> components.definitions.onQuery(sender, query);
+            case DefinitionCopy copy -> components.definitions.onCopy(copy);
             case Refusal refusal -> onRefusal(sender, refusal);
             case ForwardedResult result -> components.reader.onForwardedResult(result);
             // The forwarder repeats its commands, and then gets the stored results.

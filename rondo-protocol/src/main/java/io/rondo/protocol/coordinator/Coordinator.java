@@ -41,6 +41,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 
 /** Proposes transactions, and passes each message about one to its {@link ActiveProposal}. */
 public final class Coordinator {
@@ -228,6 +229,11 @@ public final class Coordinator {
         if (proposal != null) {
             proposal.onStored(sender.nodeId(), tokens);
         }
+    }
+
+    /** The definition of a transaction that this engine is proposing with its commands, or null. */
+    public @Nullable Definition findDefinition(TxnId id) {
+        return proposals.get(id) instanceof Proposal proposal ? proposal.getDefinition() : null;
     }
 
     public void discardReplies(int nodeId) {

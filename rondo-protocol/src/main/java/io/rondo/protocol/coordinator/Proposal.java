@@ -369,6 +369,10 @@ final class Proposal implements ActiveProposal {
         retry.schedule(coordinator.roundTrips.getTimeoutMicros(shards), results.getRemainingMicros());
     }
 
+    Definition getDefinition() {
+        return definition;
+    }
+
     void finish() {
         advanceTo(ProposalPhase.FINISHED);
         retry.cancel();

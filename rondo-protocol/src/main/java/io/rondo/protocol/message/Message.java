@@ -94,6 +94,8 @@ public sealed interface Message permits Message.ForTokens, Message.ForRange, Mes
                     CommandRows,
                     CrashVectorAck,
                     CrashVectorEnvelope,
+                    DefinitionCopy,
+                    DefinitionQuery,
                     ForwardedResult,
                     HealthReport,
                     Inputs,

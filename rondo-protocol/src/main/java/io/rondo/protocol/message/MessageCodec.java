@@ -76,6 +76,8 @@ public final class MessageCodec {
             new Type(ReadEarly.class, ReadEarly::readFrom),
             new Type(CrashVectorEnvelope.class, CrashVectorEnvelope::readFrom),
             new Type(CrashVectorAck.class, CrashVectorAck::readFrom),
+            new Type(DefinitionQuery.class, DefinitionQuery::readFrom),
+            new Type(DefinitionCopy.class, DefinitionCopy::readFrom),
             new Type(StoreParts.class, StoreParts::readFrom),
             new Type(OutcomeDecided.class, OutcomeDecided::readFrom),
             new Type(PartQuery.class, PartQuery::readFrom),

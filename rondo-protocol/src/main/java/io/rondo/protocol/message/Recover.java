@@ -22,6 +22,10 @@ public record Recover(
         this(id, tokens, ballot, definition, false, 0);
     }
 
+    public Recover withDefinition(@Nullable Definition newDefinition) {
+        return new Recover(id, tokens, ballot, newDefinition, hasOutcome, minEpoch);
+    }
+
     @Override
     public int epoch() {
         return Math.max(id.getEpoch(), minEpoch);

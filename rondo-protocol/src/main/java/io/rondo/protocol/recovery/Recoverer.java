@@ -79,6 +79,11 @@ public final class Recoverer {
         private @Nullable Definition definition;
         private @Nullable Recovery recovery;
         private long nextRecoveryMicros;
+        private long firstBallotMicros;
+        private long ballotMicros;
+        /** A ballot in a later epoch may need fewer shards, if a range was forced. */
+        private int ballotEpoch;
+
         private long highestRound;
         private int recoveryCount;
         private boolean hasSeenNoRecord;
@@ -92,6 +97,20 @@ public final class Recoverer {
 
         boolean isBackoffOver() {
             return scheduler.getNowMicros() >= nextRecoveryMicros;
+        }
+
+        /** Whether the responses to the last ballot may still arrive. Each ballot gets as much time as all before it. */
+        boolean isAwaitingAnswers() {
+            return recovery != null
+                    && ballotEpoch == ring.getEpoch()
+                    && recovery.isAwaitingAnswers(
+                            hasSeenNoRecord,
+                            Math.max(settings.getMaxTimeoutMicros(), ballotMicros - firstBallotMicros));
+        }
+
+        @Nullable
+        Definition findDefinition() {
+            return definition;
         }
 
         void setDefinition(Definition ownDefinition) {
@@ -116,14 +135,14 @@ public final class Recoverer {
         }
 
         void onPromise(int nodeId, Promise promise) {
-            if (recovery == null || !recovery.getBallot().equals(promise.ballot())) {
+            if (recovery == null) {
                 return;
             }
-            if (promise.definition() != null) {
+            if (promise.definition() != null && definition == null) {
                 // Votes on the other tokens matter, and only replies to a request with the definition may be counted.
                 definition = promise.definition();
                 startRecovery(getTokens(promise.definition()));
-            } else {
+            } else if (promise.definition() == null && recovery.getBallot().equals(promise.ballot())) {
                 announceDecision(recovery.countPromise(nodeId, promise));
             }
         }
@@ -143,9 +162,22 @@ public final class Recoverer {
         void onRefusal(Refusal refusal) {
             if (refusal.reason() instanceof Refusal.Preempted reason) {
                 highestRound = Math.max(highestRound, reason.promisedRound());
+                if (recovery != null && recovery.getBallot().equals(refusal.ballot())) {
+                    yieldToHigherBallot(recovery.getWaitMicros());
+                }
             } else if (refusal.reason() instanceof Refusal.NoRecord) {
                 hasSeenNoRecord = true;
             }
+        }
+
+        /**
+         * The other ballot needs two round trips like that of the refusal, which have no upper bound. A pause can prolong one of them,
+         * so the backoff is at most the time that the ballots before this one have taken.
+         */
+        private void yieldToHigherBallot(long roundTripMicros) {
+            long backoffMicros = Math.min(2 * roundTripMicros, ballotMicros - firstBallotMicros);
+            nextRecoveryMicros = Math.max(
+                    nextRecoveryMicros, scheduler.getNowMicros() + backoffMicros + random.nextLong(backoffMicros + 1));
         }
 
         /** Starts the ballot that omits the token, unless a replica answers it with the part. */
@@ -182,7 +214,7 @@ public final class Recoverer {
             if (txn != null && txn.getDefinition() != null && findAwaitedAnchor(txn) != null) {
                 return;
             }
-            if (recovery != null && recovery.isAwaitingAnswers(hasSeenNoRecord)) {
+            if (recovery != null && isAwaitingAnswers()) {
                 recovery.requestAcknowledgements();
                 return;
             }
@@ -212,13 +244,15 @@ public final class Recoverer {
                 return;
             }
             long timeoutMicros = roundTrips.getTimeoutMicros(ring.getShards(tokens, id.getEpoch()));
+            ballotMicros = scheduler.getNowMicros();
+            firstBallotMicros = recoveryCount == 0 ? ballotMicros : firstBallotMicros;
+            ballotEpoch = ring.getEpoch();
             long backoffMicros = retransmitter.getDelayMicros(TIMEOUTS_PER_RECOVERY * timeoutMicros, recoveryCount++);
-            nextRecoveryMicros = scheduler.getNowMicros() + backoffMicros + random.nextLong(backoffMicros);
+            nextRecoveryMicros = ballotMicros + backoffMicros + random.nextLong(backoffMicros);
             long origin = TxnId.createOrigin(self.getNodeId(), self.getIncarnation(), 0);
             Ballot ballot = new Ballot(++highestRound, origin, self.createSequence());
             outcome = findOutcome();
             recovery = new Recovery(
-                    settings,
                     ring,
                     scheduler,
                     flowControl,

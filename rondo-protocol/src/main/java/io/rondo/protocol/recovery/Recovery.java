@@ -2,7 +2,6 @@ package io.rondo.protocol.recovery;
 
 import static java.util.Objects.requireNonNull;
 
-import io.rondo.protocol.Settings;
 import io.rondo.protocol.host.Event;
 import io.rondo.protocol.host.Observer;
 import io.rondo.protocol.message.Accept;
@@ -30,7 +29,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One ballot of recovery: collects promises, chooses the only safe value, and has it accepted. */
 final class Recovery {
-    private final Settings settings;
     private final Ring ring;
     private final Scheduler scheduler;
     private final FlowControl flowControl;
@@ -65,7 +63,6 @@ final class Recovery {
      * @param isAbandoned whether this engine is the coordinator, and will never commit on a fast path or in ballot zero
      */
     Recovery(
-            Settings settings,
             Ring ring,
             Scheduler scheduler,
             FlowControl flowControl,
@@ -77,7 +74,6 @@ final class Recovery {
             byte @Nullable [] outcome) {
         this.outcome = outcome;
         this.isAbandoned = isAbandoned;
-        this.settings = settings;
         this.ring = ring;
         this.scheduler = scheduler;
         this.flowControl = flowControl;
@@ -103,9 +99,8 @@ final class Recovery {
     }
 
     /** Whether a majority that this ballot needs may still answer its last request. A new ballot would discard that. */
-    boolean isAwaitingAnswers(boolean hasSeenNoRecord) {
-        // The next ballot may need fewer shards, if a range was forced.
-        if (scheduler.getNowMicros() - sentMicros >= settings.getMaxTimeoutMicros()) {
+    boolean isAwaitingAnswers(boolean hasSeenNoRecord, long timeoutMicros) {
+        if (getWaitMicros() >= timeoutMicros) {
             return false;
         }
         if (anchorIndex >= 0 && !hasSeenNoRecord) {
@@ -115,6 +110,11 @@ final class Recovery {
                 .filter(element -> element.hasMajority(flowControl.getProcessedMask(element, sentMicros)))
                 .count();
         return processedCount < (isAbandoned || hasSeenNoRecord ? 1 : shards.length);
+    }
+
+    /** The time since the last request. */
+    long getWaitMicros() {
+        return scheduler.getNowMicros() - sentMicros;
     }
 
     void requestAcknowledgements() {

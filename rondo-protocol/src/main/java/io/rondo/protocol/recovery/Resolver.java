@@ -273,6 +273,12 @@ public final class Resolver {
         }
     }
 
+    @Nullable
+    Definition findDefinition(TxnId id, long token) {
+        Resolution resolution = findResolution(id, token);
+        return resolution == null ? null : resolution.ballots.findDefinition();
+    }
+
     private @Nullable Resolution findResolution(TxnId id, long token) {
         return resolutions.get(TxnRef.createStateKey(id, token));
     }
@@ -451,7 +457,8 @@ public final class Resolver {
     private void scheduleExpiry(Resolution resolution) {
         long lifetimeMicros = settings.requestTimeoutMicros();
         resolution.expiry = scheduler.schedule(lifetimeMicros, () -> {
-            if (scheduler.getNowMicros() - resolution.lastCallMicros >= lifetimeMicros) {
+            if (scheduler.getNowMicros() - resolution.lastCallMicros >= lifetimeMicros
+                    && !resolution.ballots.isAwaitingAnswers()) {
                 removeResolution(resolution);
             } else {
                 scheduleExpiry(resolution);

@@ -35,6 +35,12 @@ public final class FlowControl {
         return nodeId == self.getNodeId() || peers.getPeer(nodeId).lastAnsweredPingMicros >= sentMicros;
     }
 
+    /** Whether {@link #hasProcessed} may still become true without another request: {@code nodeId} is a member, and is being pinged. */
+    public boolean isAwaitingAcknowledgement(int nodeId, long sentMicros) {
+        Peer peer = peers.findPeer(nodeId);
+        return peer != null && peer.lastAnsweredPingMicros < sentMicros && peer.window.hasPendingPing();
+    }
+
     /** The voters for which {@link #hasProcessed} holds. */
     public int getProcessedMask(Shards shards, long sentMicros) {
         int mask = 0;

@@ -11,12 +11,15 @@ import io.rondo.protocol.message.ApplyDelta;
 import io.rondo.protocol.message.Commit;
 import io.rondo.protocol.message.Invalidate;
 import io.rondo.protocol.message.Message;
+import io.rondo.protocol.message.RepeatedDefinitions;
 import io.rondo.protocol.message.StoreOutcome;
 import io.rondo.protocol.ring.NodeSet;
 import io.rondo.protocol.ring.Ring;
 import io.rondo.protocol.ring.Shards;
+import io.rondo.protocol.txn.Definition;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.IntPredicate;
 
@@ -36,6 +39,7 @@ public final class Outbox {
     private final CrashVectorSender crashVectors;
     private final SliceIndex slices;
     private final long lazySyncMicros;
+    private final int maxRepeatedBytes;
 
     private final ArrayDeque<Held> held = new ArrayDeque<>();
     private Scheduler.Timer lazySync = Scheduler.Timer.NONE;
@@ -65,6 +69,7 @@ public final class Outbox {
         this.crashVectors = crashVectors;
         this.slices = new SliceIndex(ring);
         this.lazySyncMicros = settings.minRetryMicros();
+        this.maxRepeatedBytes = settings.limits().largeCommandBytes();
         this.syncTimer = new SyncTimer(settings);
     }
 
@@ -249,6 +254,17 @@ public final class Outbox {
     }
 
     private void transmitMessage(int nodeId, int loopIndex, Message message) {
-        network.send(nodeId, loopIndex, crashVectors.attachVector(nodeId, loopIndex, message));
+        Message content = nodeId == self.getNodeId() ? message : omitRepeatedCommands(message);
+        network.send(nodeId, loopIndex, crashVectors.attachVector(nodeId, loopIndex, content));
+    }
+
+    /** Replaces a large definition with a {@linkplain Definition#isReference reference}. */
+    private Message omitRepeatedCommands(Message message) {
+        Definition definition = RepeatedDefinitions.findDefinition(message);
+        return definition != null
+                        && definition.countBytes() > maxRepeatedBytes
+                        && ring.getFeatureLevel().supportsRelease08()
+                ? RepeatedDefinitions.replaceDefinition(message, definition.withCommands(List.of()))
+                : message;
     }
 }

@@ -78,9 +78,12 @@ public final class TransferThrottle {
         return getDelayMicros(new LeaseKey(decision.id(), Work.REPLICATION), countBytes(decision), decision.tokens());
     }
 
-    /** The same for a ballot, which sends {@code definition} to all replicas. */
+    /** The same for a ballot, which sends {@code definition} to all replicas below feature level 0.8. */
     public long getBallotDelayMicros(Definition definition) {
-        return getDelayMicros(new LeaseKey(definition.id(), Work.BALLOT), definition.countBytes(), definition.tokens());
+        return sendsReferences()
+                ? 0
+                : getDelayMicros(
+                        new LeaseKey(definition.id(), Work.BALLOT), definition.countBytes(), definition.tokens());
     }
 
     /** Whether this engine may execute {@code definition} as a substitute. Each execution holds its own outcome. */
@@ -116,12 +119,29 @@ public final class TransferThrottle {
 
     /** Whether to answer a request with {@code decision} now. A large one waits for its delay, and for the arrival of its last copy. */
     public boolean tryStartReply(Address receiver, Message.ForTransaction decision) {
-        return tryStartReply(receiver, decision.id(), decision.getClass(), decision.tokens(), countBytes(decision));
+        return (decision instanceof Commit && sendsReferences())
+                || tryStartReply(receiver, decision.id(), decision.getClass(), decision.tokens(), countBytes(decision));
     }
 
-    /** The same for a reply that holds {@code definition}. */
+    /** The same for the only source that {@code receiver} has asked for {@code definition}. */
+    public boolean tryStartCopy(Address receiver, Definition definition) {
+        return tryStartReply(
+                receiver,
+                definition.id(),
+                Definition.class,
+                new long[] {definition.tokens()[0]},
+                definition.countBytes());
+    }
+
+    /** The same for a promise that holds {@code definition}. */
     public boolean tryStartReply(Address receiver, Definition definition) {
-        return tryStartReply(receiver, definition.id(), Definition.class, definition.tokens(), definition.countBytes());
+        return sendsReferences()
+                || tryStartReply(
+                        receiver, definition.id(), Definition.class, definition.tokens(), definition.countBytes());
+    }
+
+    private boolean sendsReferences() {
+        return ring.getFeatureLevel().supportsRelease08();
     }
 
     private boolean tryStartReply(Address receiver, TxnId id, Class<?> type, long[] tokens, long byteCount) {

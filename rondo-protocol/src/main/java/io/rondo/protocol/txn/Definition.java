@@ -73,6 +73,15 @@ public record Definition(
         return hasAnchor() ? new Definition(id, tokens, isMember, commands, hasMixedReplicaSets, NO_ANCHOR) : this;
     }
 
+    /** Whether the sender has omitted the commands, because the receiver probably has them. Only messages hold such a definition. */
+    public boolean isReference() {
+        return commands.isEmpty() && !id.isSliced();
+    }
+
+    public Definition withCommands(List<byte[]> newCommands) {
+        return new Definition(id, tokens, isMember, newCommands, hasMixedReplicaSets, anchorIndex);
+    }
+
     public long countBytes() {
         long byteCount = (long) Long.BYTES * tokens.length;
         for (int index = 0; index < commands.size(); index++) {

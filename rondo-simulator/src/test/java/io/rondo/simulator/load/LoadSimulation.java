@@ -86,6 +86,13 @@ final class LoadSimulation {
         }
     }
 
+    /** Runs {@code arguments} with all checkers, and prints only the totals. */
+    static LoadSimulation runChecked(String arguments) {
+        LoadSimulation simulation = new LoadSimulation(arguments + " claims=1 timeline=0");
+        simulation.run(System.out);
+        return simulation;
+    }
+
     /** The seconds after the warm-up. */
     Measurements.Summary summarizeLoad(String name) {
         return summarizeLoad(name, warmUpSecondCount, secondCount);

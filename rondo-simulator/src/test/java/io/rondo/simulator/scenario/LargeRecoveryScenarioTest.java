@@ -7,13 +7,10 @@ import static io.rondo.simulator.scenario.Scenario.TOKEN_A;
 import static io.rondo.simulator.scenario.Scenario.TOKEN_B;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.rondo.protocol.host.Event;
 import io.rondo.protocol.message.Accepted;
-import io.rondo.protocol.message.Vote;
 import io.rondo.protocol.ring.NodeSet;
 import io.rondo.simulator.workload.Statement;
 import io.rondo.testing.KnownBug;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Recoveries whose messages hold a large definition or outcome. */
@@ -24,25 +21,6 @@ class LargeRecoveryScenarioTest {
     private static final int MAX_COPY_COUNT = 9;
 
     private final Scenario scenario = new Scenario(7, NodeSet.of(1, 2, 3), NodeSet.of(4, 5, 6));
-
-    /** The votes are as late as if the definition were still in transit. Each ballot sends it to all replicas again. */
-    @Test
-    void largeDefinitionOfOneTokenIsRecoveredOnlyAfterItsTransferTime() {
-        scenario.blockProposalReports();
-        scenario.block(ofType(Vote.class));
-        scenario.submit(
-                1,
-                IntStream.range(0, 100_000)
-                        .mapToObj(_ -> new Statement(Statement.Kind.DELETE, TOKEN_A, 1, 0))
-                        .toArray(Statement[]::new));
-        scenario.runFor(MILLISECOND);
-
-        scenario.read(2, TOKEN_A);
-        scenario.runFor(200 * MILLISECOND);
-
-        long ballotCount = scenario.getEventCount(Event.RECOVERY_STARTED);
-        KnownBug.expectFailure("X205", () -> assertThat(ballotCount).isZero());
-    }
 
     /** A copy takes 1.2 s, as one of 15 MB does at 100 Mbit/s. */
     @Test
