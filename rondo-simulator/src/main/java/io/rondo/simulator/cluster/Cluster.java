@@ -148,7 +148,7 @@ public final class Cluster {
         return cpuMeter;
     }
 
-    /** Sets the receiver of each message that an engine sends, and of its length in bytes. */
+    /** Sets the receiver of each message that an engine sends to another node, and of its length in bytes. */
     public void setMessageListener(ObjIntConsumer<Message> messageListener) {
         this.messageListener = messageListener;
     }
@@ -161,9 +161,11 @@ public final class Cluster {
         machinesByNodeId.put(nodeId, machine);
     }
 
-    void recordMessage(Message message, byte[] encoded) {
+    void recordMessage(Message message, byte[] encoded, boolean isRemote) {
         messageCount++;
-        messageListener.accept(message, encoded.length);
+        if (isRemote) {
+            messageListener.accept(message, encoded.length);
+        }
         if (!controlPlane.isPeriodic(message)) {
             lastActivityMicros = environment.getNowMicros();
         }

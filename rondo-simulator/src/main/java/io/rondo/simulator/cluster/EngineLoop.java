@@ -174,7 +174,7 @@ public final class EngineLoop implements Replica, Network {
     @Override
     public void send(int nodeId, int receiverLoopIndex, Message message) {
         MessageCodec.encode(message, encodingBuffer.clear());
-        cluster.recordMessage(message, encodingBuffer.toArray());
+        cluster.recordMessage(message, encodingBuffer.toArray(), nodeId != getNodeId());
         ByteReader encoded = encodingBuffer.toReader();
         Message decoded = MessageCodec.decode(encoded);
         if (encoded.isReadable()) {

@@ -10,7 +10,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.rondo.protocol.message.Accepted;
 import io.rondo.protocol.ring.NodeSet;
 import io.rondo.simulator.workload.Statement;
-import io.rondo.testing.KnownBug;
 import org.junit.jupiter.api.Test;
 
 /** Recoveries whose messages hold a large definition or outcome. */

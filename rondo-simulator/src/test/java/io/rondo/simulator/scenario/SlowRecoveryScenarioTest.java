@@ -80,7 +80,7 @@ class SlowRecoveryScenarioTest {
 
         scenario.runUntil(() -> !decisions.getPayloads().isEmpty());
 
-        assertThat(scenario.getNowMicros()).isLessThan(30 * delaySeconds * SECOND);
+        assertThat(scenario.getNowMicros()).isLessThan(30L * delaySeconds * SECOND);
     }
 
     @Test
