@@ -30,6 +30,7 @@ import io.rondo.protocol.message.ForwardedCommands;
 import io.rondo.protocol.message.ForwardedRead;
 import io.rondo.protocol.message.ForwardedResult;
 import io.rondo.protocol.message.HealthReport;
+import io.rondo.protocol.message.HomeHints;
 import io.rondo.protocol.message.Inputs;
 import io.rondo.protocol.message.Invalidate;
 import io.rondo.protocol.message.Message;
@@ -125,6 +126,7 @@ final class Dispatcher {
             case DelegatedRead delegated -> components.reader.onDelegatedRead(sender, delegated);
             case ForwardedRead forwarded -> components.reader.onForwardedRead(sender, forwarded);
             case ForwardedCommands commands -> components.forwardedCommands.onCommands(sender, commands);
+            case HomeHints hints -> components.batcher.onHints(sender.nodeId(), hints);
             case Fetch fetch -> onFetch(sender, fetch);
             case ProposalQuery query -> components.coordinator.onQuery(sender, query);
             case ResponseQuery query -> components.responseQueries.onQuery(sender, query);
@@ -190,7 +192,8 @@ final class Dispatcher {
     }
 
     private void onPreAccept(Address sender, PreAccept request) {
-        if (components.rowSource.refuseIfInputIsLost(sender, request)) {
+        if (components.rowSource.refuseIfInputIsLost(sender, request)
+                || components.batcher.getDetector().onPreAccept(sender, request)) {
             return;
         }
         if (request.tokens().length == 1

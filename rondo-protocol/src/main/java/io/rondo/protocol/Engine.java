@@ -224,11 +224,6 @@ public final class Engine implements Database {
         components.readBatcher.read(spans, deadlineMicros, callback);
     }
 
-    /** Whether this engine considers one of {@code tokens} contended. */
-    public boolean isContended(long[] tokens) {
-        return components.batcher.isContended(tokens);
-    }
-
     /** Has the other replicas compare the next {@code chunkBytes} of this engine's rows. The host sets the pace. */
     public void scrubNextChunk() {
         components.scrubber.scrubNextChunk();

@@ -13,7 +13,7 @@ package io.rondo.protocol;
  * @param maxLargeBytes the bytes of large commands in flight at which further ones wait
  * @param maxUnsyncedBytes the unsynced bytes of the journal above which no new transaction may add to it
  * @param maxChainLength the pending transactions below a token's fence at which further commands on it wait
- * @param maxChainMicros the expected wait for dependencies above which a multi-token command yields to the batches of its tokens
+ * @param maxChainMicros the time that the multi-token commands on a token would take one after another, from which they are batched
  * @param leaseMicros the time after which work in flight stops counting toward a limit that other tokens share
  * @param longWaitMicros the wait for dependencies from which a transaction's tokens count as contended
  * @param minStallMicros the shortest time without progress after which a token counts as blocked
@@ -57,7 +57,7 @@ public record Limits(
                 /* maxLargeBytes= */ 2 << 20,
                 /* maxUnsyncedBytes= */ 64 << 20,
                 /* maxChainLength= */ 4,
-                /* maxChainMicros= */ requestTimeoutMicros / 10,
+                /* maxChainMicros= */ requestTimeoutMicros / 8,
                 /* leaseMicros= */ requestTimeoutMicros / 3,
                 /* longWaitMicros= */ requestTimeoutMicros / 30,
                 /* minStallMicros= */ requestTimeoutMicros / 15,

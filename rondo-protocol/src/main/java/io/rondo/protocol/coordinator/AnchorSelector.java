@@ -1,49 +1,77 @@
 package io.rondo.protocol.coordinator;
 
 import io.rondo.protocol.Settings;
-import io.rondo.protocol.runtime.Scheduler;
+import io.rondo.protocol.state.ReplicaState;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.List;
 import java.util.OptionalLong;
 
 /**
  * Selects the anchor of a transaction from the recent multi-token commands of this engine. An anchor costs a round trip and protects one
- * token. So a transaction gets one only if a command combines a token with a far less used one, as a purchase in a drop does, and if many commands have that token. See
- * journal/anchors.md.
+ * token. So a transaction gets one only if a token of a command is far busier than another, and than the average token, as the row of a
+ * drop is. Only further commands age the counts, so the rate of a sale does not matter. See journal/anchors.md.
  */
 final class AnchorSelector {
-    /** The number of tokens at which a counting interval ends early. */
-    private static final int MAX_TOKEN_COUNT = 4096;
+    /** The number of uses of tokens in a counting interval. */
+    private static final int INTERVAL_USE_COUNT = 4096;
 
-    /** An anchor is in at least one of so many commands. Token-aware routing alone makes a loop's own tokens far more used than others. */
-    private static final int MAX_COMMANDS_PER_USE = 16;
+    /** The average counts at least so many tokens, or each of a few drops would hide the others. */
+    private static final int MIN_TOKEN_COUNT = 128;
+
+    /** The uses of each token in the current interval and in the one before. */
+    private static final class UseCounts {
+        Long2IntOpenHashMap current = new Long2IntOpenHashMap();
+        Long2IntOpenHashMap previous = new Long2IntOpenHashMap();
+        int currentTotal;
+        int previousTotal;
+
+        int getCount(long token) {
+            return current.get(token) + previous.get(token);
+        }
+
+        double getMeanCountOfOthers(long token) {
+            return (double) (currentTotal + previousTotal - getCount(token))
+                    / Math.max(MIN_TOKEN_COUNT, current.size() + previous.size() - 1);
+        }
+
+        void addUse(long token) {
+            current.addTo(token, 1);
+            currentTotal++;
+        }
+
+        void startInterval() {
+            previous = current;
+            previousTotal = currentTotal;
+            current = new Long2IntOpenHashMap();
+            currentTotal = 0;
+        }
+    }
 
     private final Settings settings;
-    private final Scheduler scheduler;
+    private final ReplicaState state;
 
-    // The number of commands on each token and in all, in the current counting interval and in the one before.
-    private Long2IntOpenHashMap useCounts = new Long2IntOpenHashMap();
-    private Long2IntOpenHashMap previousUseCounts = new Long2IntOpenHashMap();
-    private int commandCount;
-    private int previousCommandCount;
-    private long intervalEndMicros;
+    // Token-aware routing makes an engine's own tokens more used than others, so their averages are separate.
+    private final UseCounts ownUses = new UseCounts();
+    private final UseCounts foreignUses = new UseCounts();
 
-    AnchorSelector(Settings settings, Scheduler scheduler) {
+    AnchorSelector(Settings settings, ReplicaState state) {
         this.settings = settings;
-        this.scheduler = scheduler;
+        this.state = state;
     }
 
     /** Counts the multi-token commands of {@code batch}. Returns the anchor that they need, or else {@code homeToken}, if all have it. */
     OptionalLong selectAnchorToken(List<Request> batch, OptionalLong homeToken) {
-        startIntervalIfDue();
-        commandCount += batch.size();
+        if (ownUses.currentTotal + foreignUses.currentTotal >= INTERVAL_USE_COUNT) {
+            ownUses.startInterval();
+            foreignUses.startInterval();
+        }
         for (Request request : batch) {
             for (long token : request.command.getTokens()) {
-                useCounts.addTo(token, 1);
+                selectUses(token).addUse(token);
             }
         }
         for (Request request : batch) {
-            OptionalLong token = findAnchorToken(request);
+            OptionalLong token = findBusyToken(request);
             if (isInEveryCommand(token, batch)) {
                 return token;
             } else if (token.isPresent()) {
@@ -57,8 +85,14 @@ final class AnchorSelector {
         return token.isPresent() && Request.allHaveToken(batch, token.getAsLong());
     }
 
-    /** The token that {@code request} needs as the anchor of its transaction, by the commands counted so far. */
+    /** The token for which {@code request} needs a batch of its own. The busiest players of a group would split its batches. */
     OptionalLong findAnchorToken(Request request) {
+        OptionalLong token = findBusyToken(request);
+        return token.isPresent() && request.isInGroup(token.getAsLong()) ? OptionalLong.empty() : token;
+    }
+
+    /** The token of {@code request} that deserves an anchor, by the commands counted so far. */
+    private OptionalLong findBusyToken(Request request) {
         long[] tokens = request.command.getTokens();
         if (tokens.length == 1) {
             return OptionalLong.empty();
@@ -72,26 +106,17 @@ final class AnchorSelector {
             maxUseCount = Math.max(maxUseCount, useCount);
             minUseCount = Math.min(minUseCount, useCount);
         }
-        return maxUseCount > (commandCount + previousCommandCount) / MAX_COMMANDS_PER_USE
-                        && maxUseCount / Math.max(1, minUseCount) >= settings.anchorUseRatio()
+        double meanUseCount = selectUses(busiestToken).getMeanCountOfOthers(busiestToken);
+        return maxUseCount >= settings.anchorUseRatio() * Math.max(meanUseCount, Math.max(1, minUseCount))
                 ? OptionalLong.of(busiestToken)
                 : OptionalLong.empty();
     }
 
     private int getUseCount(long token) {
-        return useCounts.get(token) + previousUseCounts.get(token);
+        return selectUses(token).getCount(token);
     }
 
-    /** Idle time starts no interval, so a drop keeps its anchor across a stall. */
-    private void startIntervalIfDue() {
-        long nowMicros = scheduler.getNowMicros();
-        if (nowMicros < intervalEndMicros && useCounts.size() < MAX_TOKEN_COUNT) {
-            return;
-        }
-        previousUseCounts = useCounts;
-        previousCommandCount = commandCount;
-        commandCount = 0;
-        useCounts = new Long2IntOpenHashMap();
-        intervalEndMicros = nowMicros + settings.requestTimeoutMicros() / 2;
+    private UseCounts selectUses(long token) {
+        return state.findRangeOfToken(token) == null ? foreignUses : ownUses;
     }
 }

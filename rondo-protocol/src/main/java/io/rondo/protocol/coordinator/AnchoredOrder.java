@@ -165,11 +165,6 @@ final class AnchoredOrder {
         return !isSlow() && openIndexes.get(index) && hasVoteMajority(index);
     }
 
-    /** See {@link ConflictScheduler#shouldYield}. */
-    boolean shouldYield(Request request, long elapsedMicros) {
-        return !isSlow() && request.shouldYield(definition.tokens(), votes, elapsedMicros);
-    }
-
     boolean hasLiveMajority(int index) {
         return shards[index].hasMajority(getLiveMask(index));
     }

@@ -148,11 +148,7 @@ final class AnchoredProposal implements ActiveProposal, AnchoredOrder.Listener {
     @Override
     public void onVote(int nodeId, Vote vote) {
         order.onVote(nodeId, vote);
-        if (phase == Phase.PREPARING
-                && anchorReadyMicros == Long.MAX_VALUE
-                && order.shouldYield(batch.getFirst(), coordinator.scheduler.getNowMicros() - roundStartMicros)) {
-            abandon();
-        } else if (needsSlowPath) {
+        if (needsSlowPath) {
             scheduleAdvance();
         }
     }

@@ -8,6 +8,7 @@ import io.rondo.protocol.api.Callback;
 import io.rondo.protocol.api.Command;
 import io.rondo.protocol.host.LargeRowTokens;
 import io.rondo.protocol.host.Observer;
+import io.rondo.protocol.message.HomeHints;
 import io.rondo.protocol.ring.Ring;
 import io.rondo.protocol.ring.Shards;
 import io.rondo.protocol.runtime.RoundTrips;
@@ -29,6 +30,8 @@ public final class Batcher {
     final Coordinator coordinator;
     final LargeRowTokens largeRowTokens;
     final ContendedTokens contendedTokens;
+    final ContentionDetector detector;
+    final HintSender hintSender;
     final ConflictScheduler conflicts;
     private final CommandForwarder forwarder;
     private final Long2ObjectMap<CommandQueue> queuesByToken = new Long2ObjectOpenHashMap<>();
@@ -58,6 +61,8 @@ public final class Batcher {
         this.admission = admission;
         this.coordinator = coordinator;
         this.contendedTokens = new ContendedTokens(scheduler, settings.requestTimeoutMicros());
+        this.detector = new ContentionDetector(this);
+        this.hintSender = new HintSender(this);
         this.forwarder = new CommandForwarder(this, credits);
         this.conflicts = new ConflictScheduler(this);
     }
@@ -86,9 +91,13 @@ public final class Batcher {
         }
     }
 
-    /** Whether a multi-token command on one of {@code tokens} would be batched. */
-    public boolean isContended(long[] tokens) {
-        return contendedTokens.containsAny(tokens);
+    public void onHints(int senderNodeId, HomeHints message) {
+        long transitMicros = roundTrips.getExpectedMicros(senderNodeId) / 2;
+        message.hints().forEach(hint -> contendedTokens.addHint(hint, transitMicros));
+    }
+
+    public ContentionDetector getDetector() {
+        return detector;
     }
 
     public CommandForwarder getForwarder() {

@@ -15,6 +15,8 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectSortedMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -124,7 +126,7 @@ public final class CommandForwarder {
             destination.avoidedUntilMicros =
                     destination.lastResultMicros + batcher.settings.limits().leaseMicros();
         }
-        results.entries().forEach(this::finishRequest);
+        results.entries().forEach(entry -> finishRequest(entry, results.isAccepting()));
         if (destination.hasUnboundTransfers) {
             destination.hasUnboundTransfers = false;
             transfersBySequence.values().stream()
@@ -151,21 +153,17 @@ public final class CommandForwarder {
                 .toList();
     }
 
-    /** The first voter, in an order that depends on {@code homeToken}, that is prompt and warm, and accepts commands; or 0 if there is none. */
+    /**
+     * The first voter, in an order that depends on {@code homeToken}, that is reachable and warm, and accepts commands; or 0 if there is
+     * none. Its round trip does not count: senders would judge that differently, and its role makes it busy. An impaired node declines.
+     */
     private int findPreferredNode(long homeToken) {
-        if (!batcher.ring.getFeatureLevel().supportsRelease07()) {
-            return coordinator.self.getNodeId(); // The event loops of this node still share one queue.
-        }
         Shards shards = batcher.getShards(homeToken);
-        // A preferred coordinator is busier than the other voters, which must not cost it its role.
-        int mask = batcher.roundTrips.getPromptMask(
-                shards,
-                coordinator.outbox.getExpectedSyncMicros(),
-                batcher.settings.limits().longWaitMicros());
+        int mask = 0;
         for (int index = 0; index < shards.voters().size(); index++) {
-            if (batcher.scheduler.getNowMicros()
-                    < getDestination(shards.voters().get(index)).avoidedUntilMicros) {
-                mask &= ~(1 << index);
+            int nodeId = shards.voters().get(index);
+            if (!isSilent(nodeId) && batcher.scheduler.getNowMicros() >= getDestination(nodeId).avoidedUntilMicros) {
+                mask |= 1 << index;
             }
         }
         mask = batcher.roundTrips.selectWarm(shards, mask, credits.getTotalRequestCount());
@@ -178,14 +176,13 @@ public final class CommandForwarder {
         return 0;
     }
 
-    private void finishRequest(CommandResults.Entry entry) {
+    private void finishRequest(CommandResults.Entry entry, boolean isAccepting) {
         Transfer transfer = transfersBySequence.get(entry.sequence());
         if (transfer == null) {
             return;
         }
         Request request = removeRequest(transfer, entry.sequence());
         transfer.destination.maxAnsweredSequence = Math.max(transfer.destination.maxAnsweredSequence, entry.sequence());
-        batcher.contendedTokens.markGroup(entry.contendedTokens(), entry.homeToken());
         for (long token : entry.largeRowTokens()) {
             batcher.largeRowTokens.addToken(token);
         }
@@ -193,10 +190,10 @@ public final class CommandForwarder {
             request.succeed(entry.result());
         } else if (entry.hasTimedOut()) {
             request.fail(Failure.TIMEOUT);
-        } else if (getReturnMicros(transfer) >= request.deadlineMicros) {
-            request.refuse(); // It has expired in a backlog, which a transaction of this engine would only delay.
+        } else if ((isAccepting && entry.isOverloaded()) || getReturnMicros(transfer) >= request.deadlineMicros) {
+            request.refuse(); // A transaction of this engine would only delay the backlog.
         } else {
-            request.mayForward = false;
+            request.mayForward = !isAccepting;
             batcher.enqueueRequest(request);
         }
     }
@@ -213,14 +210,18 @@ public final class CommandForwarder {
         if (!transfer.requestsBySequence.isEmpty()) {
             transfer.retry.markSent();
             postponeResend(transfer);
+            LongList tokens = new LongArrayList();
+            transfer.requestsBySequence
+                    .values()
+                    .forEach(request -> tokens.addElements(tokens.size(), request.command.getTokens()));
+            batcher.hintSender.sendHints(transfer.nodeId, new long[] {transfer.homeToken}, tokens);
             coordinator.outbox.send(transfer.nodeId, createMessage(transfer));
             scheduleTimeout(transfer);
         }
     }
 
     private void onTimeout(Transfer transfer) {
-        boolean isUnreachable = coordinator.failureDetector.isSilentBeyondQueueDelay(
-                        transfer.nodeId, batcher.settings.limits().longWaitMicros())
+        boolean isUnreachable = isSilent(transfer.nodeId)
                 || (transfer.incarnation != UNKNOWN_INCARNATION
                         && transfer.destination.incarnation > transfer.incarnation);
         boolean mayHaveRun = transfer.incarnation != UNKNOWN_INCARNATION;
@@ -243,6 +244,11 @@ public final class CommandForwarder {
             }
             scheduleTimeout(transfer);
         }
+    }
+
+    private boolean isSilent(int nodeId) {
+        return coordinator.failureDetector.isSilentBeyondQueueDelay(
+                nodeId, batcher.settings.limits().longWaitMicros());
     }
 
     /** Whether the receiver is still answering earlier commands. */

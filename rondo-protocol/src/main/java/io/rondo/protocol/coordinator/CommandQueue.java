@@ -101,10 +101,6 @@ final class CommandQueue implements ProposalListener {
             boolean followsOtherCoordinator = !effect.predecessor().isBound()
                     && effect.predecessor().origin() != outcome.id().origin();
             sharedChainCountdown = followsOtherCoordinator ? MAX_IN_FLIGHT : Math.max(0, sharedChainCountdown - 1);
-        } else if (kind == Kind.SINGLE_COMMAND) {
-            long durationMicros =
-                    batcher.scheduler.getNowMicros() - inFlight.getLast().startMicros();
-            batcher.conflicts.onExecutedAlone(outcome.tokens(), durationMicros - waitMicros, waitMicros);
         } else if (kind == Kind.CONTENDED_GROUP) {
             adjustPipelineDepth(batch, waitMicros);
         }
@@ -191,13 +187,11 @@ final class CommandQueue implements ProposalListener {
                 && (nowMicros >= waiting.element().deadlineMicros || batcher.capacity.isShedding(token))) {
             waiting.remove().refuse();
         }
-        if (kind == Kind.SINGLE_COMMAND
-                ? !waiting.isEmpty() && batcher.conflicts.isContended(waiting.element())
-                : kind == Kind.CONTENDED_GROUP && batcher.contendedTokens.getHomeToken(token) != token) {
-            // The commands have joined another group.
-            List<Request> requests = waiting.stream().sorted(Request.AGE_ORDER).toList();
-            waiting.clear();
-            requests.forEach(batcher::enqueueRequest);
+        while (!waiting.isEmpty()
+                && (kind == Kind.SINGLE_COMMAND
+                        ? waiting.element().isRetry && !batcher.conflicts.prepareRetry(waiting.element())
+                        : kind == Kind.CONTENDED_GROUP && batcher.conflicts.hasOtherHome(waiting.element(), token))) {
+            batcher.enqueueRequest(waiting.remove());
         }
         while (!waiting.isEmpty()
                 && (hasCapacity() || (kind == Kind.CONTENDED_GROUP && nowMicros >= getLeaseEndMicros()))) {

@@ -8,13 +8,11 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 
 /**
  * Decides whether a multi-token command runs alone or joins a batch. Transactions that share a token execute one after another. Single
  * commands form many short chains, which advance in parallel. The batches of a queue form one chain, and that pays only if a batch has
- * several commands on the same token. See journal/preferred-coordinators.md.
+ * several commands on the same token. See journal/homes.md.
  *
  * <p>A window limits the single commands to the number that keeps the peers busy, because their conflicts grow with the square of that
  * number. Each replica set in use may take an equal share even of a full window, because the commands of a slow one would fill it.
@@ -35,7 +33,6 @@ final class ConflictScheduler {
     }
 
     private final Batcher batcher;
-    private final ContentionDetector detector;
     private final Long2ObjectMap<CommandQueue> queuesByHomeToken = new Long2ObjectOpenHashMap<>();
     private final Map<Shards, Share> shares = new HashMap<>();
     private final Long2IntOpenHashMap runningCountsByToken = new Long2IntOpenHashMap();
@@ -44,7 +41,6 @@ final class ConflictScheduler {
 
     ConflictScheduler(Batcher batcher) {
         this.batcher = batcher;
-        this.detector = new ContentionDetector(batcher.contendedTokens);
     }
 
     int getUnansweredCount() {
@@ -54,12 +50,15 @@ final class ConflictScheduler {
     /** Counts {@code request} until {@link #onAnswered}. */
     void onAccepted(Request request) {
         unansweredCount++;
-        detector.addRequest(request);
+        batcher.detector.addRequest(request);
     }
 
     void onAnswered(Request request) {
         unansweredCount--;
-        detector.removeRequest(request);
+        batcher.detector.removeRequest(request);
+        if (request.senderHomeToken != Request.NO_HOME_TOKEN) {
+            linkAndPublish(request); // The replicas may have reported further contended tokens meanwhile.
+        }
         request.windowLease.runIfScheduled();
     }
 
@@ -86,40 +85,19 @@ final class ConflictScheduler {
         queuesByHomeToken.remove(homeToken, queue);
     }
 
-    /**
-     * Returns whether a single command should be invalidated and batched, because the {@code votes} of its first attempt show a chain
-     * that would take too long. Each link takes at least the {@code elapsedMicros} of a vote, and a committed one cannot be withdrawn.
-     */
-    boolean shouldYield(Request request, long[] tokens, VoteCount votes, long elapsedMicros) {
-        long maxLength = Math.max(1, batcher.settings.limits().maxChainMicros() / Math.max(1, elapsedMicros));
-        if (votes.holdsOnEveryToken(index -> votes.countConflicts(index) <= maxLength)) {
-            return false;
-        }
-        request.mayYield = false;
-        // The invalidation and the forwarding take about three round trips, and a timeout is about two.
-        long retryMicros = 3 * batcher.roundTrips.getTimeoutMicros(findSlowestShards(tokens)) / 2;
-        if (batcher.scheduler.getNowMicros() + retryMicros >= request.deadlineMicros) {
-            return false;
-        }
-        batcher.observer.countEvent(Event.COMMAND_YIELDED);
-        batcher.contendedTokens.markGroup(
-                IntStream.range(0, tokens.length)
-                        .filter(index -> votes.countConflicts(index) > 0)
-                        .mapToLong(index -> tokens[index])
-                        .toArray(),
-                Request.NO_HOME_TOKEN);
-        return true;
+    /** Returns whether a single command may be proposed again alone. */
+    boolean prepareRetry(Request request) {
+        request.mayYield = mayYield(request, findSlowestShards(request.command.getTokens()));
+        return !isContended(request);
     }
 
-    /** Detects a chain of committed transactions, which votes do not list. */
-    void onExecutedAlone(long[] tokens, long commitMicros, long waitMicros) {
-        if (waitMicros >= ContentionDetector.CHAIN_LENGTH * commitMicros
-                && waitMicros >= batcher.roundTrips.getTimeoutMicros(findSlowestShards(tokens))) {
-            LongStream.of(tokens).forEach(batcher.contendedTokens::markToken);
-        }
+    /** Whether {@code request} should leave the queue of {@code homeToken}. */
+    boolean hasOtherHome(Request request, long homeToken) {
+        long currentToken = findHomeToken(request);
+        return currentToken != homeToken && currentToken != Request.NO_HOME_TOKEN;
     }
 
-    boolean isContended(Request request) {
+    private boolean isContended(Request request) {
         return request.senderHomeToken != Request.NO_HOME_TOKEN
                 || batcher.contendedTokens.containsAny(request.command.getTokens());
     }
@@ -171,7 +149,7 @@ final class ConflictScheduler {
         int slotCount = addRunningCounts(request, 1) ? SLOTS_PER_CONFLICT : 1;
         usedSlotCount += slotCount;
         share.usedSlotCount += slotCount;
-        request.mayYield = !request.isRetry;
+        request.mayYield = mayYield(request, shards);
         request.windowLease = batcher.scheduler.schedule(batcher.getLongWaitMicros(shards), () -> {
             addRunningCounts(request, -1);
             usedSlotCount -= slotCount;
@@ -191,11 +169,37 @@ final class ConflictScheduler {
         return wasRunning;
     }
 
-    /** A command is forwarded again only to a lower home token, so it cannot circulate. */
+    /** The refusal, the invalidation and the forwarding take about three round trips, and a timeout is about two. */
+    private boolean mayYield(Request request, Shards shards) {
+        return batcher.ring.getFeatureLevel().supportsRelease08()
+                && batcher.scheduler.getNowMicros() + 3 * batcher.roundTrips.getTimeoutMicros(shards) / 2
+                        < request.deadlineMicros;
+    }
+
+    /** A forwarded command brings its sender's hints, so it cannot circulate. Without hints, it moves on only to a lower token. */
+    private long findHomeToken(Request request) {
+        long homeToken = batcher.contendedTokens.findHomeToken(request.command.getTokens());
+        return homeToken != Request.NO_HOME_TOKEN
+                        && batcher.ring.getFeatureLevel().supportsRelease08()
+                ? homeToken
+                : Math.min(homeToken, request.senderHomeToken);
+    }
+
+    private void linkAndPublish(Request request) {
+        batcher.contendedTokens.linkTokens(request.command.getTokens());
+        batcher.hintSender.publishHints(batcher.contendedTokens.selectUnpublished(request.command.getTokens()));
+    }
+
     private void batchRequest(Request request) {
+        if (request.mayYield && request.isRetry) {
+            batcher.observer.countEvent(Event.COMMAND_YIELDED);
+        }
         request.mayYield = false;
-        long homeToken = batcher.contendedTokens.mergeGroups(request.command.getTokens(), request.senderHomeToken);
-        if (homeToken >= request.senderHomeToken || !batcher.getForwarder().tryForward(request, homeToken)) {
+        batcher.contendedTokens.linkTokens(request.command.getTokens());
+        long homeToken = findHomeToken(request);
+        if (homeToken == request.senderHomeToken || !batcher.getForwarder().tryForward(request, homeToken)) {
+            batcher.contendedTokens.renewMembers(request.command.getTokens());
+            linkAndPublish(request);
             batcher.observer.countEvent(Event.COMMAND_BATCHED);
             queuesByHomeToken
                     .computeIfAbsent(

@@ -1,129 +1,149 @@
 package io.rondo.protocol.coordinator;
 
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import io.rondo.protocol.message.PreAccept;
+import io.rondo.protocol.message.Refusal;
+import io.rondo.protocol.runtime.Address;
+import io.rondo.protocol.state.ReplicaState;
+import io.rondo.protocol.state.TokenEntry;
+import io.rondo.protocol.state.TokenState;
+import io.rondo.protocol.txn.Ballot;
+import io.rondo.protocol.txn.Definition;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.ArrayDeque;
-import java.util.HashSet;
-import java.util.LinkedHashSet;
-import java.util.SequencedSet;
-import java.util.Set;
+import it.unimi.dsi.fastutil.longs.LongList;
 
 /**
- * Finds contended tokens among the latest unanswered multi-token commands of an engine. Older ones are ignored, because any backlog that is
- * long enough has conflicts, although its commands would not meet.
+ * Marks a token as contended while more multi-token commands wait for it than can execute one after another. Single commands wait at
+ * the token's replicas, and batched ones at its home, so some engine sees the whole queue in a cluster of any size. See journal/homes.md.
  */
-final class ContentionDetector {
-    /** A token is contended once this many commands have it, and one of each {@link #COMMANDS_PER_CHAIN_LINK}. */
-    static final int CHAIN_LENGTH = 4;
+public final class ContentionDetector {
+    /** A chain of this length is slower than a batch at any round trip. */
+    private static final int MAX_CHAIN_LENGTH = 12;
 
-    private static final int COMMANDS_PER_CHAIN_LINK = 64;
+    /** A shorter chain gains nothing from the round trips of forwarding. */
+    private static final int MIN_CHAIN_LENGTH = 3;
 
-    /** The commands that other tokens must connect to show that few tokens are in use. */
-    private static final int GROUP_SIZE = 16;
+    private final Batcher batcher;
+    private final ReplicaState state;
+    private final ContendedTokens contendedTokens;
+    private final RequestGraph graph = new RequestGraph();
+    private final Long2IntOpenHashMap requestCountsByToken = new Long2IntOpenHashMap();
 
-    /** One of so many commands must then also be connected, or already in their group. */
-    private static final int COMMANDS_PER_CONFLICT = 16;
+    ContentionDetector(Batcher batcher) {
+        this.batcher = batcher;
+        this.state = batcher.coordinator.state;
+        this.contendedTokens = batcher.contendedTokens;
+    }
 
     /**
-     * A command marks no token whose chain is this many times shorter than its longest. A buyer in a drop would otherwise join the group,
-     * and move its home token away from the drop's row. See journal/hot-rows.md.
+     * Reports this replica's contended tokens to the coordinator of {@code request}, and returns whether it has refused the vote. A
+     * single command then goes to their home, and the home of a batch merges its group with theirs.
      */
-    private static final int MAX_CHAIN_RATIO = 8;
-
-    private static final int MAX_REQUEST_COUNT = 512;
-
-    private final ContendedTokens contendedTokens;
-    private final SequencedSet<Request> requests = new LinkedHashSet<>();
-    private final Long2ObjectMap<ArrayDeque<Request>> requestsByToken = new Long2ObjectOpenHashMap<>();
-
-    ContentionDetector(ContendedTokens contendedTokens) {
-        this.contendedTokens = contendedTokens;
-    }
-
-    void addRequest(Request request) {
-        if (requests.size() == MAX_REQUEST_COUNT) {
-            removeRequest(requests.getFirst());
+    public boolean onPreAccept(Address sender, PreAccept request) {
+        int commandCount = request.definition().commands().size();
+        if (!request.mayYield()
+                && (request.tokens().length == 1 || request.definition().hasAnchor())) {
+            return false;
         }
-        requests.add(request);
-        int maxChainLength = 0;
-        for (long token : request.command.getTokens()) {
-            ArrayDeque<Request> chain = requestsByToken.computeIfAbsent(token, _ -> new ArrayDeque<>(1));
-            chain.add(request);
-            maxChainLength = Math.max(maxChainLength, chain.size());
-        }
-        if (maxChainLength > 1) {
-            markSharedTokens(request, maxChainLength);
-        }
-    }
-
-    private void markSharedTokens(Request request, int maxChainLength) {
-        int sharedCount = 0;
-        for (long token : request.command.getTokens()) {
-            int chainLength = requestsByToken.get(token).size();
-            if (chainLength > 1 && chainLength * MAX_CHAIN_RATIO > maxChainLength) {
-                sharedCount++;
-                if (chainLength >= getMinChainLength()) {
-                    contendedTokens.markToken(token);
-                }
+        LongList reportedTokens = new LongArrayList(0);
+        for (long token : request.tokens()) {
+            examineChain(token, commandCount);
+            if (contendedTokens.contains(token)
+                    && state.findRangeOfToken(token) != null
+                    && (request.mayYield() || !isReplicaOfHome(sender.nodeId(), token))) {
+                reportedTokens.add(token);
             }
         }
-        long[] tokens = request.command.getTokens();
-        if (sharedCount <= (maxChainLength >= getMinChainLength() ? 1 : 0)) {
-            return;
-        } else if (contendedTokens.selectContended(tokens).length < tokens.length) {
-            markAllIfConnected(tokens);
-        } else {
-            contendedTokens.mergeGroups(tokens, Request.NO_HOME_TOKEN);
+        batcher.hintSender.sendHints(sender, reportedTokens);
+        if (reportedTokens.isEmpty() || !request.mayYield()) {
+            return false;
         }
+        for (long token : request.tokens()) {
+            if (state.findRangeOfToken(token) != null) {
+                batcher.coordinator.outbox.send(
+                        sender, new Refusal(request.id(), Ballot.ZERO, token, new Refusal.Contended()));
+            }
+        }
+        return true;
+    }
+
+    /** Counts {@code request} until {@link #removeRequest}. A drop's purchases do not mark their buyers. */
+    void addRequest(Request request) {
+        long[] tokens = request.command.getTokens();
+        boolean isConnected = request.senderHomeToken == Request.NO_HOME_TOKEN && graph.addRequest(request);
+        for (long token : tokens) {
+            examineChain(token, 1);
+            int requestCount = requestCountsByToken.addTo(token, 1) + 1;
+            if ((isLong(token, requestCount) || (isConnected && graph.hasLongChain(token)))
+                    && contendedTokens.isComparable(requestCount, tokens)) {
+                contendedTokens.markToken(token, requestCount);
+            }
+        }
+        if (isConnected && !contendedTokens.containsAny(tokens) && graph.isInLargeComponent(request)) {
+            markAllTokens();
+        }
+        contendedTokens.linkTokens(tokens);
     }
 
     void removeRequest(Request request) {
-        if (requests.remove(request)) {
-            for (long token : request.command.getTokens()) {
-                ArrayDeque<Request> chain = requestsByToken.get(token);
-                chain.remove(request);
-                if (chain.isEmpty()) {
-                    requestsByToken.remove(token);
-                }
+        graph.removeRequest(request);
+        for (long token : request.command.getTokens()) {
+            if (requestCountsByToken.addTo(token, -1) == 1) {
+                requestCountsByToken.remove(token);
             }
         }
     }
 
-    private int getMinChainLength() {
-        return Math.max(CHAIN_LENGTH, requests.size() / COMMANDS_PER_CHAIN_LINK);
+    /** Forms one group of the commands that have no home yet. Small groups would conflict with each other until they have merged. */
+    private void markAllTokens() {
+        LongList tokens = new LongArrayList();
+        for (Request request : graph.getRequests()) {
+            if (!contendedTokens.containsAny(request.command.getTokens())) {
+                tokens.addElements(tokens.size(), request.command.getTokens());
+            }
+        }
+        tokens.forEach(token -> contendedTokens.markToken(token, 0));
+        contendedTokens.linkTokens(tokens.toLongArray());
     }
 
     /**
-     * Marks the tokens of all commands that no other group has, because batches that conflict with single commands and with each other are far slower than either alone.
-     * The search passes over a token with a long chain, whose commands prove nothing about their other tokens.
+     * Measures the chain that a transaction of {@code commandCount} would join. A batch waits for the longest chain of all its tokens, so
+     * each doubling of its size counts as one more link. A replica that lags has a backlog, and no chain.
      */
-    private void markAllIfConnected(long[] firstTokens) {
-        Set<Request> group = new HashSet<>();
-        LongArrayList tokens = new LongArrayList(firstTokens);
-        for (int index = 0; index < tokens.size(); index++) {
-            ArrayDeque<Request> chain = requestsByToken.get(tokens.getLong(index));
-            if (chain.size() < MAX_REQUEST_COUNT / COMMANDS_PER_CHAIN_LINK) {
-                chain.stream()
-                        .filter(group::add)
-                        .forEach(request -> tokens.addElements(tokens.size(), request.command.getTokens()));
-            }
-        }
-        if (group.size() < GROUP_SIZE) {
+    private void examineChain(long token, int commandCount) {
+        TokenState tokenState = state.findToken(token);
+        if (tokenState == null || !tokenState.getRange().isCurrent()) {
             return;
         }
-        long homeToken = contendedTokens.findHomeToken(tokens.toLongArray());
-        for (Request request : requests) {
-            long otherHomeToken = contendedTokens.findHomeToken(request.command.getTokens());
-            if (otherHomeToken == Request.NO_HOME_TOKEN || otherHomeToken == homeToken) {
-                tokens.addElements(tokens.size(), request.command.getTokens());
-            }
-            if (otherHomeToken != Request.NO_HOME_TOKEN && otherHomeToken == homeToken) {
-                group.add(request);
+        int length = 1;
+        int maxCommandCount = Math.max(1, commandCount);
+        for (TokenEntry entry = tokenState.getFirstPending(); entry != null; entry = entry.getNextPending()) {
+            Definition definition = entry.getTxn().getDefinition();
+            if (definition != null
+                    && (definition.tokens().length > 1 || definition.hasAnchor())
+                    && entry.getOutcome() == null) {
+                length++;
+                maxCommandCount =
+                        Math.max(maxCommandCount, definition.commands().size());
             }
         }
-        if (group.size() >= requests.size() / COMMANDS_PER_CONFLICT) {
-            contendedTokens.markGroup(tokens.toLongArray(), Request.NO_HOME_TOKEN);
+        int weight = length + Integer.numberOfTrailingZeros(Integer.highestOneBit(maxCommandCount));
+        if (length >= MIN_CHAIN_LENGTH && isLong(token, weight)) {
+            contendedTokens.markToken(token, weight);
         }
+    }
+
+    /** Each link takes a round trip. */
+    private boolean isLong(long token, int chainLength) {
+        return chainLength >= MAX_CHAIN_LENGTH
+                || (chainLength >= MIN_CHAIN_LENGTH
+                        && chainLength * batcher.roundTrips.getRecentRoundTripMicros(batcher.getShards(token))
+                                >= batcher.settings.limits().maxChainMicros());
+    }
+
+    private boolean isReplicaOfHome(int nodeId, long token) {
+        return batcher.getShards(contendedTokens.findHomeToken(new long[] {token}))
+                .voters()
+                .contains(nodeId);
     }
 }

@@ -95,7 +95,7 @@ public final class Coordinator {
         this.capacity = capacity;
         this.executor = executor;
         this.resolver = resolver;
-        this.anchors = new AnchorSelector(settings, scheduler);
+        this.anchors = new AnchorSelector(settings, state);
     }
 
     static Program createProgram(List<Request> batch) {
@@ -157,7 +157,8 @@ public final class Coordinator {
             Definition definition, Program program, List<Request> batch, ProposalListener listener) {
         observer.onProposed(definition.id(), definition.tokens(), batch.size());
         observer.onAnchored(definition.id(), definition.getAnchorToken());
-        PreAccept preAccept = new PreAccept(definition, new long[0], getSchemaVersion(batch));
+        PreAccept preAccept =
+                new PreAccept(definition, new long[0], getSchemaVersion(batch), batch.getFirst().mayYield);
         AnchoredProposal proposal = new AnchoredProposal(this, preAccept, program, batch, listener);
         proposals.put(definition.id(), proposal);
         proposal.start();

@@ -8,11 +8,15 @@ import io.rondo.protocol.message.CommandResults;
 import io.rondo.protocol.message.ForwardedCommands;
 import io.rondo.protocol.runtime.Address;
 import io.rondo.protocol.state.RangeState;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
@@ -21,6 +25,8 @@ import org.jspecify.annotations.Nullable;
 /** Runs the commands that other engines forward, each at most once although the network may duplicate and delay them. */
 public final class ForwardedCommandHandler {
     private static final int MAX_RESPONSE_BYTES = 256 << 10;
+    private static final Set<Failure> LOAD_FAILURES =
+            EnumSet.of(Failure.TOO_MANY_REQUESTS, Failure.REPLICAS_BUSY, Failure.CONTENTION);
 
     /** One incarnation of a forwarding engine. */
     private static final class Session {
@@ -28,6 +34,7 @@ public final class ForwardedCommandHandler {
         final int incarnation;
         final NavigableMap<Long, Invocation> invocationsBySequence = new TreeMap<>();
         final List<CommandResults.Entry> unsentEntries = new ArrayList<>();
+        final LongList unsentTokens = new LongArrayList();
         /** Unknown commands below this sequence are ignored, because they may have run. */
         long minSequence;
 
@@ -60,25 +67,23 @@ public final class ForwardedCommandHandler {
 
         @Override
         public void onSuccess(byte[] result) {
-            saveResponse(result, false);
+            saveResponse(result, null);
         }
 
         @Override
         public void onFailure(Failure failure) {
-            saveResponse(null, failure == Failure.TIMEOUT);
+            saveResponse(null, failure);
         }
 
-        private void saveResponse(byte @Nullable [] result, boolean hasTimedOut) {
+        private void saveResponse(byte @Nullable [] result, @Nullable Failure failure) {
             runningCount--;
-            long[] contendedTokens = batcher.contendedTokens.selectContended(tokens);
-            long homeToken = contendedTokens.length == 0 ? 0 : batcher.contendedTokens.getHomeToken(contendedTokens[0]);
             response = new CommandResults.Entry(
                     sequence,
                     result,
-                    hasTimedOut,
-                    homeToken,
-                    contendedTokens,
+                    failure == Failure.TIMEOUT,
+                    LOAD_FAILURES.contains(failure),
                     batcher.largeRowTokens.selectTokens(tokens));
+            session.unsentTokens.addElements(session.unsentTokens.size(), tokens);
             queueResponse(session, response);
             reportIfStopped();
         }
@@ -180,6 +185,8 @@ public final class ForwardedCommandHandler {
     }
 
     private void sendResponses(Session session) {
+        batcher.hintSender.sendHints(session.address, session.unsentTokens);
+        session.unsentTokens.clear();
         batcher.coordinator.outbox.send(
                 session.address,
                 new CommandResults(

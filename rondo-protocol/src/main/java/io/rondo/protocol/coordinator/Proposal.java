@@ -85,7 +85,10 @@ final class Proposal implements ActiveProposal {
             voters = voters.union(element.voters());
         }
         coordinator.outbox.sendToEach(
-                voters, needsOwnVote(), new PreAccept(definition, readerNodeIds, Coordinator.getSchemaVersion(batch)));
+                voters,
+                needsOwnVote(),
+                new PreAccept(
+                        definition, readerNodeIds, Coordinator.getSchemaVersion(batch), batch.getFirst().mayYield));
         scheduleTimeout();
     }
 
@@ -193,11 +196,7 @@ final class Proposal implements ActiveProposal {
         if (phase.compareTo(ProposalPhase.ACCEPTING) > 0) {
             return;
         }
-        if (phase == ProposalPhase.VOTING
-                && batch.getFirst()
-                        .shouldYield(definition.tokens(), votes, coordinator.scheduler.getNowMicros() - startMicros)) {
-            abandon();
-        } else if (votes.isUnanimous() && (phase == ProposalPhase.VOTING || votes.getHighestMicros() == id.micros())) {
+        if (votes.isUnanimous() && (phase == ProposalPhase.VOTING || votes.getHighestMicros() == id.micros())) {
             // A replica that has rebooted on an older disk can vote yes after the no that an Accept already proposes.
             decide(votes.createFastCommit(), Event.COMMIT_UNANIMOUS);
         } else if (phase == ProposalPhase.VOTING && !isChoiceScheduled) {

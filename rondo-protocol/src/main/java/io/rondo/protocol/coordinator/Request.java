@@ -47,7 +47,7 @@ final class Request implements Waiter {
     boolean isAnswered;
     /** Whether its turn has come in the queue of a bottleneck, and it has not been proposed since. */
     boolean hasWaited;
-    /** Whether the first transaction of a single command is collecting votes. See {@link ConflictScheduler#shouldYield}. */
+    /** Whether its next transaction is a single command that replicas may refuse for a contended token. */
     boolean mayYield;
 
     Scheduler.Timer windowLease = Scheduler.Timer.NONE;
@@ -124,10 +124,6 @@ final class Request implements Waiter {
         fail(bottleneck == null ? Failure.CONTENTION : bottleneck.reason());
     }
 
-    boolean shouldYield(long[] tokens, VoteCount votes, long elapsedMicros) {
-        return mayYield && batcher.conflicts.shouldYield(this, tokens, votes, elapsedMicros);
-    }
-
     void succeed(byte[] result) {
         if (mayHaveRun && command.isProvisional(result)) {
             // The submitter would try again, and take a failure of that attempt for a definite one.
@@ -171,6 +167,11 @@ final class Request implements Waiter {
             }
         }
         return false;
+    }
+
+    /** See {@link ContendedTokens#isInGroup}. */
+    boolean isInGroup(long token) {
+        return batcher.contendedTokens.isInGroup(token);
     }
 
     boolean hasReplicaSetsOf(Request other) {

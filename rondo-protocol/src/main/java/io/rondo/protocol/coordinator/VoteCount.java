@@ -95,11 +95,6 @@ final class VoteCount {
         return voted.getMissingNodes();
     }
 
-    /** The conflicts that the votes so far show on the token at {@code index}. Each no vote stands for one, since it lists none. */
-    int countConflicts(int index) {
-        return dependencies[index].pending().size() + Integer.bitCount(voted.getMask(index) & ~votedYes.getMask(index));
-    }
-
     /** The timestamp of the slow path. */
     long getHighestMicros() {
         return highestMicros;

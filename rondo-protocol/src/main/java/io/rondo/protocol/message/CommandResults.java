@@ -18,16 +18,27 @@ public record CommandResults(
      *
      * @param result null if the command has failed
      * @param hasTimedOut whether a failed command may have been applied
-     * @param contendedTokens the tokens of the command that the sender considers contended, in the group of {@code homeToken}
-     * @param largeRowTokens those on which it has seen large rows
+     * @param isOverloaded whether it has failed for the load of its group, which another coordinator would only increase
+     * @param largeRowTokens those of its tokens on which the sender has seen large rows
      */
     public record Entry(
-            long sequence,
-            byte @Nullable [] result,
-            boolean hasTimedOut,
-            long homeToken,
-            long[] contendedTokens,
-            long[] largeRowTokens) {}
+            long sequence, byte @Nullable [] result, boolean hasTimedOut, boolean isOverloaded, long[] largeRowTokens) {
+
+        /** Release 0.7.0 has a home token in place of {@code isOverloaded}, which is 0 unless contended tokens follow. */
+        void writeTo(ByteWriter buffer) {
+            buffer.writeVarint(sequence).writeNullableBytes(result).writeBoolean(hasTimedOut);
+            buffer.writeLong(isOverloaded ? 1 : 0).writeLongs(new long[0]).writeLongs(largeRowTokens);
+        }
+
+        static Entry readFrom(ByteReader buffer) {
+            long sequence = buffer.readVarlong();
+            byte[] result = buffer.readNullableBytes();
+            boolean hasTimedOut = buffer.readBoolean();
+            boolean hasFlag = buffer.readLong() == 1;
+            return new Entry(
+                    sequence, result, hasTimedOut, buffer.readLongs().length == 0 && hasFlag, buffer.readLongs());
+        }
+    }
 
     @Override
     public void writeTo(ByteWriter buffer) {
@@ -35,14 +46,7 @@ public record CommandResults(
                 .writeVarint(receiverIncarnation)
                 .writeBoolean(isAccepting)
                 .writeVarint(minEpoch);
-        buffer.writeList(
-                entries,
-                (writer, entry) -> writer.writeVarint(entry.sequence())
-                        .writeNullableBytes(entry.result())
-                        .writeBoolean(entry.hasTimedOut())
-                        .writeLong(entry.homeToken())
-                        .writeLongs(entry.contendedTokens())
-                        .writeLongs(entry.largeRowTokens()));
+        buffer.writeList(entries, (writer, entry) -> entry.writeTo(writer));
     }
 
     static CommandResults readFrom(ByteReader buffer) {
@@ -51,12 +55,6 @@ public record CommandResults(
                 buffer.readVarint(),
                 buffer.readBoolean(),
                 buffer.readVarint(),
-                buffer.readList(reader -> new Entry(
-                        reader.readVarlong(),
-                        reader.readNullableBytes(),
-                        reader.readBoolean(),
-                        reader.readLong(),
-                        reader.readLongs(),
-                        reader.readLongs())));
+                buffer.readList(Entry::readFrom));
     }
 }

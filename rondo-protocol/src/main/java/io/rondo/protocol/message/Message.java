@@ -14,7 +14,14 @@ public sealed interface Message permits Message.ForTokens, Message.ForRange, Mes
 
     /** Goes to each event loop that owns one of the tokens. */
     sealed interface ForTokens extends Message
-            permits ForTransaction, DelegatedRead, Fetch, ForwardedCommands, ForwardedRead, Probe, ProposalQuery {
+            permits ForTransaction,
+                    DelegatedRead,
+                    Fetch,
+                    ForwardedCommands,
+                    ForwardedRead,
+                    HomeHints,
+                    Probe,
+                    ProposalQuery {
         long[] tokens();
 
         /** The tokens whose replicas handle this message. */

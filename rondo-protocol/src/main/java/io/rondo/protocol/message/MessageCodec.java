@@ -85,7 +85,8 @@ public final class MessageCodec {
             new Type(ProposalQuery.class, ProposalQuery::readFrom),
             new Type(ProposalReport.class, ProposalReport::readFrom),
             new Type(ReadInputs.class, ReadInputs::readFrom),
-            new Type(Inputs.class, Inputs::readFrom));
+            new Type(Inputs.class, Inputs::readFrom),
+            new Type(HomeHints.class, HomeHints::readFrom));
 
     private static final ClassValue<Integer> TYPE_INDEXES = new ClassValue<>() {
         @Override

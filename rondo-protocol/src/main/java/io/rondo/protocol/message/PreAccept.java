@@ -11,9 +11,14 @@ import io.rondo.protocol.txn.TxnId;
  *
  * @param readerNodeIds for each token, the replica that also sends its {@link Rows}, or 0
  * @param schemaVersion the lowest schema version of the commands
+ * @param mayYield whether a replica should refuse the command if a token is contended. Requires the feature level of release 0.8.0.
  */
-public record PreAccept(Definition definition, long[] readerNodeIds, long schemaVersion)
+public record PreAccept(Definition definition, long[] readerNodeIds, long schemaVersion, boolean mayYield)
         implements Message.Sliceable, Message.Request {
+    public PreAccept(Definition definition, long[] readerNodeIds, long schemaVersion) {
+        this(definition, readerNodeIds, schemaVersion, false);
+    }
+
     @Override
     public TxnId id() {
         return definition.id();
@@ -32,17 +37,20 @@ public record PreAccept(Definition definition, long[] readerNodeIds, long schema
 
     @Override
     public PreAccept select(int[] indexes) {
-        return new PreAccept(definition.select(indexes), new long[0], schemaVersion);
+        return new PreAccept(definition.select(indexes), new long[0], schemaVersion, mayYield);
     }
 
     @Override
     public void writeTo(ByteWriter buffer) {
         TxnCodec.writeDefinition(buffer, definition);
         buffer.writeLongs(readerNodeIds);
-        buffer.writeLong(schemaVersion);
+        buffer.writeLong(mayYield ? schemaVersion | Long.MIN_VALUE : schemaVersion);
     }
 
     static PreAccept readFrom(ByteReader buffer) {
-        return new PreAccept(TxnCodec.readDefinition(buffer), buffer.readLongs(), buffer.readLong());
+        Definition definition = TxnCodec.readDefinition(buffer);
+        long[] readerNodeIds = buffer.readLongs();
+        long versionAndFlag = buffer.readLong();
+        return new PreAccept(definition, readerNodeIds, versionAndFlag & Long.MAX_VALUE, versionAndFlag < 0);
     }
 }

@@ -38,6 +38,9 @@ public record Refusal(TxnId id, Ballot ballot, long token, Reason reason) implem
     /** These commands of the transaction, or these spans of a {@link ReadInputs.TokenRead}, read a row that all replicas have lost. */
     public record LostInput(List<Integer> indexes) implements Reason {}
 
+    /** The command should go to the home of a contended token. Only for a {@link PreAccept} that may yield. */
+    public record Contended() implements Reason {}
+
     @Override
     public void writeTo(ByteWriter buffer) {
         TxnCodec.writeId(buffer, id);
@@ -54,6 +57,7 @@ public record Refusal(TxnId id, Ballot ballot, long token, Reason reason) implem
             case Full(long retryDelayMicros) -> buffer.writeByte(7).writeLong(retryDelayMicros);
             case LostInput(List<Integer> indexes) ->
                 buffer.writeByte(8).writeLong(0).writeList(indexes, ByteWriter::writeInt);
+            case Contended _ -> buffer.writeByte(9).writeLong(0);
         }
     }
 
@@ -76,6 +80,7 @@ public record Refusal(TxnId id, Ballot ballot, long token, Reason reason) implem
             case 6 -> new Blocked(value);
             case 7 -> new Full(value);
             case 8 -> new LostInput(buffer.readList(ByteReader::readInt));
+            case 9 -> new Contended();
             default -> throw new IllegalArgumentException("unknown refusal reason " + type);
         };
     }

@@ -87,6 +87,12 @@ public final class RoundTrips {
                 > QUEUEING_FACTOR * Math.max(roundTrip.getMinimumMicros(), TYPICAL_SYNC_MICROS);
     }
 
+    /** The smoothed round trip to the nearest other voter of {@code shards}, or 0 if none is measured. */
+    public long getRecentRoundTripMicros(Shards shards) {
+        int nodeId = findLowestRoundTripPeer(shards, 0);
+        return nodeId == 0 ? 0 : peers.getPeer(nodeId).roundTrip.getRecentMicros();
+    }
+
     /** The lowest recent round trip to any other voter of {@code shards}, or 0 if none is measured. */
     public long getMinRoundTripMicros(Shards shards) {
         int nodeId = findLowestRoundTripPeer(shards, 0);

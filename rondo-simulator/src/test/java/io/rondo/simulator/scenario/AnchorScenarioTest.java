@@ -52,9 +52,9 @@ class AnchorScenarioTest {
         KnownBug.expectFailure("K11", () -> assertThat(answer).isInstanceOf(Operation.Answer.RowsRead.class));
     }
 
-    /** The first drop is slow, and the second is a small share of its coordinator's transactions. */
+    /** The first two drops are slow, and the third is a small share of its coordinator's transactions. */
     @ParameterizedTest
-    @CsvSource({"500, 0", "50, 20"})
+    @CsvSource({"500, 0", "5000, 0", "50, 20"})
     void dropOutlivesAnOutageAfterItsEighthPurchase(long intervalMillis, int tradesPerPurchase) {
         long playerToken = TOKEN_B;
         for (int purchaseIndex = 0; purchaseIndex < 30; purchaseIndex++) {
@@ -68,7 +68,7 @@ class AnchorScenarioTest {
 
         Operation.Answer answer = readAfterOutageDuringPurchase();
 
-        KnownBug.expectFailure("U253", () -> assertThat(answer).isInstanceOf(Operation.Answer.RowsRead.class));
+        assertThat(answer).isInstanceOf(Operation.Answer.RowsRead.class);
     }
 
     /** Node 7 sends no restart notice, and the replicas' clocks never reach the timestamps of its transactions. */
@@ -129,6 +129,7 @@ class AnchorScenarioTest {
         production.finish();
     }
 
+    /** Other commands end the anchor. Time cannot, because a sale may pause. */
     @Test
     void purchasesReturnToOneRoundTripAfterTheDrop() {
         Interception outcomes =
@@ -137,8 +138,9 @@ class AnchorScenarioTest {
         scenario.runFor(SECOND);
         assertThat(outcomes.hasPackets()).isTrue();
         scenario.runFor(2 * SECOND);
-        scenario.awaitSuccess(scenario.append(1, TOKEN_A, TOKEN_B));
-        scenario.runFor(2 * SECOND);
+        for (int index = 1; index <= 4200; index++) {
+            scenario.awaitSuccess(scenario.append(1, TOKEN_A - 2L * index, TOKEN_A - 2L * index - 1));
+        }
         Interception accepts = scenario.observe(Packets.ofType(Accept.class));
         scenario.awaitSuccess(scenario.append(1, TOKEN_A, TOKEN_B));
 

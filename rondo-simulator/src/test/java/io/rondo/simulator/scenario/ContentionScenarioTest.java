@@ -102,28 +102,6 @@ class ContentionScenarioTest {
         scenario.finish();
     }
 
-    @Test
-    void longWaitForDependenciesMarksTokensAsContendedForOneRequestTimeout() {
-        Scenario scenario = Scenario.withThreeReplicas(3);
-        scenario.awaitSuccess(scenario.append(1, TOKEN_A, TOKEN_B));
-        assertThat(scenario.getEngine(1).isContended(new long[] {TOKEN_B})).isFalse();
-
-        Interception answers = scenario.block(ofType(Promise.class).or(sentTo(2).and(ofType(Vote.class))));
-        scenario.append(2, TOKEN_A);
-        scenario.runFor(MILLISECOND);
-        Operation write = scenario.append(1, TOKEN_A, TOKEN_B);
-        scenario.runFor(150 * MILLISECOND);
-        answers.release();
-        scenario.awaitSuccess(write);
-        assertThat(scenario.getEngine(1).isContended(new long[] {TOKEN_A2, TOKEN_B}))
-                .isTrue();
-        assertThat(scenario.getEngine(1).isContended(new long[] {TOKEN_A2})).isFalse();
-
-        scenario.runFor(4 * SECOND);
-        assertThat(scenario.getEngine(1).isContended(new long[] {TOKEN_B})).isFalse();
-        scenario.finish();
-    }
-
     /** Node 4 has no replica, and only node 1 is near it. */
     @Test
     void rowsAfterAConflictComeFromTheNearestReplica() {

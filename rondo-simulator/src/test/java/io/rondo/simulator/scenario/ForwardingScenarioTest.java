@@ -16,7 +16,6 @@ import io.rondo.protocol.host.Event;
 import io.rondo.protocol.message.CommandResults;
 import io.rondo.protocol.message.ForwardedCommands;
 import io.rondo.protocol.message.PreAccept;
-import io.rondo.protocol.message.Vote;
 import io.rondo.protocol.ring.NodeSet;
 import io.rondo.protocol.ring.Ranges;
 import io.rondo.protocol.ring.Topology;
@@ -89,12 +88,17 @@ class ForwardingScenarioTest {
         assertThat(listCoordinators()).containsExactly(7);
     }
 
-    /** Each node has one command, so only the votes show the contention. */
+    /** Each node has one command, so only the replicas see the chain. At this distance, it may have two links. */
     @Test
     void commandBehindALongChainYieldsToThePreferredCoordinator() {
-        ContentionScenarioTest.delayPackets(scenario, ofType(Vote.class), 200 * MILLISECOND);
+        Scenario scenario = Scenario.withThreeReplicas(10);
+        ContentionScenarioTest.delayPackets(scenario, _ -> true, 110 * MILLISECOND);
+        for (int index = 0; index < 12; index++) {
+            IntStream.rangeClosed(1, 10).forEach(nodeId -> scenario.append(nodeId, TOKEN_A - nodeId));
+            scenario.runFor(SECOND);
+        }
         List<Operation> writes = new ArrayList<>();
-        for (int nodeId = 1; nodeId <= 7; nodeId++) {
+        for (int nodeId = 4; nodeId <= 10; nodeId++) {
             writes.add(scenario.append(nodeId, TOKEN_A, TOKEN_B));
             scenario.runFor(MILLISECOND);
         }
@@ -321,7 +325,7 @@ class ForwardingScenarioTest {
 
     private List<Operation> submitWrites(int nodeId) {
         return Stream.generate(() -> scenario.append(nodeId, TOKEN_A, TOKEN_B))
-                .limit(5)
+                .limit(8)
                 .toList();
     }
 

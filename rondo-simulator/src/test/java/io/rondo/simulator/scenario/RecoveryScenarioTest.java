@@ -121,7 +121,8 @@ class RecoveryScenarioTest {
         Interception replies = scenario.block(sentTo(4));
         for (int index = 0; index < 50; index++) {
             scenario.restart(4);
-            scenario.append(4, TOKEN_A, TOKEN_B);
+            // Replicas vote behind a long chain only on a command that has no time to go to its home.
+            scenario.appendWithDeadline(4, MILLISECOND, TOKEN_A, TOKEN_B);
             scenario.runFor(MILLISECOND);
         }
         scenario.crash(4);

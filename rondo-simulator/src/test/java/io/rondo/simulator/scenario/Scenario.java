@@ -128,12 +128,15 @@ final class Scenario {
 
     /** Sends a write or a read whose deadline is {@code remainingMicros} away. */
     Operation sendWithDeadline(int nodeId, long token, boolean isWrite, long remainingMicros) {
-        Operation operation = isWrite
-                ? history.startCommand(List.of(Statement.createAppend(token)))
-                : history.startRead(List.of(TestRows.getTokenSpan(token)));
-        EngineLoop loop = getLoop(nodeId);
-        clients.send(operation, loop, loop.getProcess().getMonotonicMicros() + remainingMicros, () -> {});
-        return operation;
+        return isWrite
+                ? appendWithDeadline(nodeId, remainingMicros, token)
+                : send(nodeId, history.startRead(List.of(TestRows.getTokenSpan(token))), remainingMicros);
+    }
+
+    Operation appendWithDeadline(int nodeId, long remainingMicros, long... tokens) {
+        List<Statement> statements =
+                LongStream.of(tokens).mapToObj(Statement::createAppend).toList();
+        return send(nodeId, history.startCommand(statements), remainingMicros);
     }
 
     Operation readAfterBarrier(int nodeId, long token) {
@@ -471,6 +474,12 @@ final class Scenario {
                 maxStateBytes,
                 streamingBytesPerSecond,
                 Limits.createDefault(3 * SECOND));
+    }
+
+    private Operation send(int nodeId, Operation operation, long remainingMicros) {
+        EngineLoop loop = getLoop(nodeId);
+        clients.send(operation, loop, loop.getProcess().getMonotonicMicros() + remainingMicros, () -> {});
+        return operation;
     }
 
     private Operation send(int nodeId, Operation operation) {

@@ -16,7 +16,6 @@ import io.rondo.protocol.message.ForwardedCommands;
 import io.rondo.protocol.message.Vote;
 import io.rondo.protocol.ring.NodeSet;
 import io.rondo.simulator.workload.Operation;
-import io.rondo.testing.KnownBug;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -68,8 +67,7 @@ class SharedBuyerScenarioTest {
                 .map(payload -> ((ForwardedCommands) payload).homeToken())
                 .distinct()
                 .toList();
-        assertThat(homeTokens).isNotEmpty();
-        KnownBug.expectFailure("U252", () -> assertThat(homeTokens).containsOnly(TOKEN_B));
+        assertThat(homeTokens).containsExactly(TOKEN_B);
     }
 
     private void runDrop(long durationMicros) {
