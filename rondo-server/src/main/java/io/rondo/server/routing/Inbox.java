@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Queues the messages of one engine as tasks of its loop. Those of a frame that this loop has read share one task. Thread-safe. */
 final class Inbox {
+    /** The state of a whole iteration's messages would leave the processor's cache before its use. */
+    private static final int PREFETCH_COUNT = 32;
+
     private final EventLoop loop;
     private final Engine engine;
     private final ObservingJournal journal;
@@ -31,7 +34,6 @@ final class Inbox {
                     () -> receive(new Batch(senderNodeId, senderLoopIndex, senderProgress, List.of(message))));
             return;
         }
-        engine.prefetch(message);
         if (openBatch == null || !openBatch.isFrom(senderNodeId, senderLoopIndex, senderProgress)) {
             Batch batch = new Batch(senderNodeId, senderLoopIndex, senderProgress, new ArrayList<>());
             openBatch = batch;
@@ -44,12 +46,21 @@ final class Inbox {
         openBatch = null;
         if (journal.admitMessage(batch.nodeId(), batch.progress())) {
             for (int index = 0; index < batch.messages().size(); index++) {
+                if (index % PREFETCH_COUNT == 0) {
+                    prefetchMessages(batch.messages(), index);
+                }
                 engine.receive(
                         batch.nodeId(),
                         batch.progress().incarnation(),
                         batch.loopIndex(),
                         batch.messages().get(index));
             }
+        }
+    }
+
+    private void prefetchMessages(List<Message> messages, int startIndex) {
+        for (int index = startIndex; index < Math.min(messages.size(), startIndex + PREFETCH_COUNT); index++) {
+            engine.prefetch(messages.get(index));
         }
     }
 
