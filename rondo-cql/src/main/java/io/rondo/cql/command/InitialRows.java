@@ -27,8 +27,10 @@ final class InitialRows {
     private record FrozenValue(
             StoredRow row, int columnId, @Nullable ByteBuffer key) {}
 
-    private static final Comparator<RowTarget> TARGET_ORDER = Comparator.comparing(RowTarget::key, Keys.ORDER)
-            .thenComparing(RowTarget::droppedColumnIds, Arrays::compare);
+    private static final Comparator<RowTarget> TARGET_ORDER = (first, second) -> {
+        int order = Keys.ORDER.compare(first.key(), second.key());
+        return order != 0 ? order : Arrays.compare(first.droppedColumnIds(), second.droppedColumnIds());
+    };
 
     /** Further rows keep no decoded cells. */
     private static final int MAX_POOLED_ROWS = 128;

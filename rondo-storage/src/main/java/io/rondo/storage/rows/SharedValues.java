@@ -22,6 +22,9 @@ final class SharedValues {
     private final long[] tokens = new long[SLOT_COUNT];
     private final @Nullable Row[] rows = new Row[SLOT_COUNT];
 
+    /** A write drops the row if its key has this length. A comparison of the keys would miss the processor's cache. */
+    private final int[] keyLengths = new int[SLOT_COUNT];
+
     /** A hit increments it and a miss decrements it. At 0, the next miss takes the slot. */
     private final byte[] useCounts = new byte[SLOT_COUNT];
 
@@ -40,6 +43,7 @@ final class SharedValues {
         byte[] value = block.getValue(item);
         if (tokens[slot] == token || useCounts[slot] == 0) {
             tokens[slot] = token;
+            keyLengths[slot] = key.length;
             rows[slot] = new Row(key, value);
         } else {
             useCounts[slot]--;
@@ -50,8 +54,8 @@ final class SharedValues {
     /** {@code write} must affect no other token than {@code token}. */
     void apply(long token, Write write) {
         int slot = getSlot(token);
-        Row row = tokens[slot] == token ? rows[slot] : null;
-        if (row != null && (write instanceof Write.DeleteInterval || Keys.ORDER.compare(row.key(), write.key()) == 0)) {
+        if (tokens[slot] == token
+                && (write instanceof Write.DeleteInterval || write.key().length == keyLengths[slot])) {
             rows[slot] = null;
         }
     }
