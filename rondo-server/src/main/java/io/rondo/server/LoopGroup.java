@@ -3,6 +3,7 @@ package io.rondo.server;
 import io.rondo.cql.priority.LowPriorityService;
 import io.rondo.cql.priority.LowPriorityThread;
 import io.rondo.server.loop.EventLoop;
+import io.rondo.server.loop.LoopPool;
 import io.rondo.storage.Storage;
 import io.rondo.storage.StorageHost;
 import java.util.List;
@@ -28,9 +29,10 @@ final class LoopGroup implements StorageHost {
         this.failureHandler = failureHandler;
 
         controlLoop = new EventLoop("control", failureHandler);
+        LoopPool pool = new LoopPool();
         engineLoops = IntStream.range(
                         0, countThreads(engineCount, Runtime.getRuntime().availableProcessors()))
-                .mapToObj(index -> new EventLoop("loop-" + index, failureHandler))
+                .mapToObj(index -> new EventLoop("loop-" + index, pool, failureHandler))
                 .toList();
         lowPriority = new LowPriorityService(
                 engineLoops.size(),

@@ -15,7 +15,6 @@ import io.rondo.server.metrics.LoopMetrics;
 import io.rondo.server.routing.EngineGroup;
 import java.lang.management.CompilationMXBean;
 import java.lang.management.ManagementFactory;
-import java.lang.management.ThreadMXBean;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -29,7 +28,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Combines the assessments of a node's engines with the node's load. */
 final class HealthSampler {
-    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
     /** Null in a JVM that only interprets. */
     private static final @Nullable CompilationMXBean COMPILER = ManagementFactory.getCompilationMXBean();
@@ -132,7 +130,7 @@ final class HealthSampler {
 
     private CompletableFuture<HealthAssessment> startQuery(int loopIndex, ClientLoad load) {
         return engines.queryLoop(loopIndex, engine -> {
-            loopCpuNanos.set(loopIndex, THREADS.getCurrentThreadCpuTime());
+            loopCpuNanos.set(loopIndex, EventLoop.getCurrent().getCpuNanos());
             HealthAssessment assessment = engine.assessHealth(load);
             // After a reboot, an engine learns that it is behind only once its survey has ended.
             return load.isServing() || engine.isReady()

@@ -1,9 +1,6 @@
 package io.rondo.server.loop;
 
 import io.netty.channel.IoEventLoop;
-import io.netty.channel.ManualIoEventLoop;
-import io.netty.util.concurrent.FastThreadLocalThread;
-import io.rondo.storage.linux.SystemCall;
 import io.rondo.storage.table.DirectReader;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -12,8 +9,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -22,7 +19,7 @@ import org.jctools.queues.MpscUnboundedArrayQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One thread that runs sockets and state machines. An iteration reads the sockets, runs the queued tasks, polls the
+ * Sockets and state machines that run on one {@link LoopThread} at a time. An iteration reads the sockets, runs the queued tasks, polls the
  * state machines, and only then wakes other loops and writes, so that batches grow with the load.
  *
  * <p>Netty logs and ignores an exception from its own tasks. One from a task given to {@link #execute} or {@link #offer}
@@ -33,16 +30,15 @@ public final class EventLoop implements Loop {
     private static final int QUEUE_CHUNK_LENGTH = 1024;
     private static final int MAX_QUEUED_INPUTS = 1 << 16;
     private static final int MAX_POLLS_PER_ITERATION = 4;
-    private static final long MAX_WAIT_MICROS = TimeUnit.MINUTES.toMicros(1);
-    private static final long NO_WAIT = -1;
-    private static final int PR_SET_TIMERSLACK = 29;
 
-    /** By default, Linux ends every timed wait up to 50 µs late. */
-    private static final long TIMER_SLACK_NANOS = 1000;
+    private final LoopPool pool;
+    private final int index;
+    private final LoopThread thread;
+    private final ChannelExecutor io;
 
-    private final Thread thread;
-    private final Pacer pacer = new Pacer(System.nanoTime());
-    private final ManualIoEventLoop io;
+    /** Held by the thread that runs this loop. */
+    private final ReentrantLock lock = new ReentrantLock();
+
     private final Consumer<Throwable> failureHandler;
     private final Queue<Runnable> inputs = new MpscChunkedArrayQueue<>(QUEUE_CHUNK_LENGTH, MAX_QUEUED_INPUTS);
     private final Queue<Runnable> completions = new MpscUnboundedArrayQueue<>(QUEUE_CHUNK_LENGTH);
@@ -52,17 +48,21 @@ public final class EventLoop implements Loop {
     private final List<EventLoop> pendingWakeups = new ArrayList<>();
     private final List<LongSupplier> pollers = new ArrayList<>();
     private DiskRequests disk = new DiskRequests(List.of());
+    private long deadlineMicros;
+    private boolean hasFailed;
+
+    /** Creates a loop that always runs on its own thread. */
+    public EventLoop(String name, Consumer<Throwable> failureHandler) {
+        this(name, new LoopPool(), failureHandler);
+    }
 
     /** @param failureHandler stops the node; called on this loop */
-    public EventLoop(String name, Consumer<Throwable> failureHandler) {
+    public EventLoop(String name, LoopPool pool, Consumer<Throwable> failureHandler) {
+        this.pool = pool;
         this.failureHandler = failureHandler;
-        thread = new LoopThread(name);
-        io = new ManualIoEventLoop(thread, Sockets.createIoHandlerFactory()) {
-            @Override
-            protected boolean canBlock() {
-                return !hasQueuedTasks();
-            }
-        };
+        index = pool.addLoop(this);
+        thread = new LoopThread(name, this, pool, index);
+        io = new ChannelExecutor(caller -> LoopThread.findCurrentLoop(caller) == this, thread::isIdle);
     }
 
     /** The time base of every deadline in this process. */
@@ -71,7 +71,7 @@ public final class EventLoop implements Loop {
     }
 
     public static @Nullable EventLoop findCurrent() {
-        return Thread.currentThread() instanceof LoopThread loopThread ? loopThread.getLoop() : null;
+        return LoopThread.findCurrentLoop(Thread.currentThread());
     }
 
     public static EventLoop getCurrent() {
@@ -94,14 +94,23 @@ public final class EventLoop implements Loop {
         start();
     }
 
-    /** The total duration of the iterations that took several milliseconds. Thread-safe. */
+    /** The total duration of the own thread's iterations that took several milliseconds. Thread-safe. */
     public long getStallNanos() {
-        return pacer.getStallNanos();
+        return thread.getStatistics().getStallNanos();
     }
 
-    /** The CPU time of this loop, or 0 unless it is running. Thread-safe. */
+    /** The CPU time of this loop's own thread, or 0 unless it is running. Thread-safe. */
     public long getCpuNanos() {
         return Math.max(0, ManagementFactory.getThreadMXBean().getThreadCpuTime(thread.threadId()));
+    }
+
+    public LoopPool getPool() {
+        return pool;
+    }
+
+    /** Whether the thread of another loop runs this one. Thread-safe. */
+    public boolean isGuest() {
+        return index >= pool.getActiveThreadCount();
     }
 
     /** The Netty side of this loop, for channels and timers. */
@@ -140,7 +149,7 @@ public final class EventLoop implements Loop {
 
     @Override
     public boolean isCurrent() {
-        return io.inEventLoop();
+        return findCurrent() == this;
     }
 
     /** Wakes the loops that have tasks from this one, and runs the tasks of {@link #runAtFlush}. Call on this loop. */
@@ -163,7 +172,7 @@ public final class EventLoop implements Loop {
 
     /** Closes every channel of this loop and waits for its thread to end. */
     public void stop() throws InterruptedException {
-        var _ = io.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+        requestShutdown();
         thread.join();
     }
 
@@ -176,56 +185,100 @@ public final class EventLoop implements Loop {
             return false;
         }
         if (current == null) {
-            io.wakeup();
+            wakeHost();
         } else if (!current.pendingWakeups.contains(this)) {
             current.pendingWakeups.add(this);
         }
         return true;
     }
 
-    private void runIterations() throws IOException {
-        SystemCall.PRCTL.call(PR_SET_TIMERSLACK, TIMER_SLACK_NANOS);
-        disk.registerSignal(io);
-
-        long waitNanos = NO_WAIT;
-        while (!io.isShuttingDown()) {
-            io.run(waitNanos);
-            long startNanos = System.nanoTime();
-            int taskCount = completions.size() + inputs.size() + localTasks.size();
-            long deadlineMicros = runTasksAndPoll();
-            // What has arrived meanwhile shares this iteration's writes, and need not wait for the next one's reads.
-            if (hasQueuedTasks()) {
-                deadlineMicros = runTasksAndPoll();
-            }
-            flushPeers();
-            disk.submitRequests();
-            runUntilEmpty(clientFlushTasks);
-            wakeOtherLoops();
-            LockSupport.parkNanos(pacer.finishIteration(startNanos, System.nanoTime(), taskCount));
-            long waitMicros = Math.min(deadlineMicros - getMonotonicMicros(), MAX_WAIT_MICROS);
-            waitNanos = waitMicros > 0 ? waitMicros * 1000 : NO_WAIT;
-        }
+    LoopThread getThread() {
+        return thread;
     }
 
-    private boolean hasQueuedTasks() {
+    /** Makes the own thread read the pool's thread count again, whether it is active or not. Thread-safe. */
+    void wakeOwnThread() {
+        io.execute(() -> {});
+        LockSupport.unpark(thread);
+    }
+
+    void lock() {
+        lock.lock();
+    }
+
+    /** Returns false if another thread runs this loop, or if nothing may run on it any more. */
+    boolean tryLock() {
+        if (!lock.tryLock()) {
+            return false;
+        }
+        if (hasFailed) {
+            lock.unlock();
+            return false;
+        }
+        return true;
+    }
+
+    void unlock() {
+        lock.unlock();
+    }
+
+    void registerDiskSignal() throws IOException {
+        disk.registerSignal(io);
+    }
+
+    /** Reads the sockets, after a wait of up to {@code maxWaitNanos}, and returns whether any was ready. */
+    boolean handleEvents(long maxWaitNanos) {
+        return io.handleEvents(maxWaitNanos) > 0;
+    }
+
+    /** Runs Netty's tasks and timers, and returns whether there were any. */
+    boolean runChannelTasks() {
+        return io.runTasks();
+    }
+
+    void flushPeersAndDisk() {
+        flushPeers();
+        disk.submitRequests();
+    }
+
+    void flushClients() {
+        runUntilEmpty(clientFlushTasks);
+        wakeOtherLoops();
+    }
+
+    /** The monotonic time at which the pollers must run again. */
+    long getDeadlineMicros() {
+        return deadlineMicros;
+    }
+
+    void fail(Throwable cause) {
+        hasFailed = true;
+        failureHandler.accept(cause);
+        requestShutdown();
+    }
+
+    void terminate() {
+        io.terminate();
+    }
+
+    boolean hasQueuedTasks() {
         return !(inputs.isEmpty() && completions.isEmpty() && localTasks.isEmpty());
     }
 
-    /** Returns the monotonic time of the next poll. Polling can queue local tasks, such as answers and messages to the own engine, which join this iteration. */
-    private long runTasksAndPoll() {
+    /** Polling can queue local tasks, such as answers and messages to the own engine, which join this iteration. */
+    void runTasksAndPoll() {
         runQueuedTasks(completions);
         runQueuedTasks(inputs);
         disk.reapReads();
-        long deadlineMicros;
         int pollCount = 0;
         do {
             runQueuedTasks(localTasks);
             deadlineMicros = Long.MAX_VALUE;
-            for (int index = 0; index < pollers.size(); index++) {
-                deadlineMicros = Math.min(deadlineMicros, pollers.get(index).getAsLong());
+            for (int pollerIndex = 0; pollerIndex < pollers.size(); pollerIndex++) {
+                deadlineMicros =
+                        Math.min(deadlineMicros, pollers.get(pollerIndex).getAsLong());
             }
         } while (!localTasks.isEmpty() && ++pollCount < MAX_POLLS_PER_ITERATION);
-        return deadlineMicros;
     }
 
     /** Runs all that is queued now, so that an overloaded loop starves no queue and reads no further input meanwhile. */
@@ -247,31 +300,16 @@ public final class EventLoop implements Loop {
 
     private void wakeOtherLoops() {
         while (!pendingWakeups.isEmpty()) {
-            pendingWakeups.removeLast().io.wakeup();
+            pendingWakeups.removeLast().wakeHost();
         }
     }
 
-    private final class LoopThread extends FastThreadLocalThread {
-        LoopThread(String name) {
-            super(name);
-            setDaemon(true);
-        }
+    private void wakeHost() {
+        pool.getHost(index).io.wakeUp();
+    }
 
-        EventLoop getLoop() {
-            return EventLoop.this;
-        }
-
-        @Override
-        public void run() {
-            try {
-                runIterations();
-            } catch (Throwable cause) {
-                failureHandler.accept(cause);
-                var _ = io.shutdownGracefully(0, 1, TimeUnit.SECONDS);
-            }
-            while (!io.isTerminated()) {
-                io.runNow();
-            }
-        }
+    private void requestShutdown() {
+        pool.stopSharing();
+        var _ = io.shutdownGracefully();
     }
 }

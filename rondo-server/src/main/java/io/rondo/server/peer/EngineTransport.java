@@ -20,6 +20,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -59,6 +60,10 @@ public final class EngineTransport implements Network {
     private final Set<Connection> outboundConnections = new HashSet<>();
     private final ByteWriter inputBuffer = new ByteWriter();
     private final List<EngineTransport> transports;
+
+    /** By node ID. All transports share the map, because a loop may never open a connection of its own. */
+    private final Map<Integer, Integer> messageVersions;
+
     private ClusterState state;
     private ConnectionPlan plan;
 
@@ -79,6 +84,7 @@ public final class EngineTransport implements Network {
         this.handshaker = handshaker;
         this.receiver = receiver;
         this.transports = transports;
+        this.messageVersions = transports.isEmpty() ? new ConcurrentHashMap<>() : transports.getFirst().messageVersions;
         this.state = state;
         this.plan = new ConnectionPlan(state, member.nodeId(), member.identity().loopCount());
         var _ = loop.getIo()
@@ -92,7 +98,9 @@ public final class EngineTransport implements Network {
             receiver.deliver(nodeId, loopIndex, Progress.NONE, destinationLoopIndex, message);
             return;
         }
-        EngineTransport carrier = transports.get(plan.selectLoopIndex(loopIndex, nodeId));
+        // Loops that share a thread also share its connections.
+        int hostIndex = loop.isGuest() ? loopIndex % loop.getPool().getActiveThreadCount() : loopIndex;
+        EngineTransport carrier = transports.get(plan.selectLoopIndex(hostIndex, nodeId));
         if (carrier == this) {
             writeMessage(loopIndex, nodeId, destinationLoopIndex, message);
         } else {
@@ -125,8 +133,7 @@ public final class EngineTransport implements Network {
 
     @Override
     public int getMessageVersion(int nodeId) {
-        Peer peer = peers.get(nodeId);
-        return peer == null ? UNKNOWN_VERSION : peer.messageVersion;
+        return messageVersions.getOrDefault(nodeId, UNKNOWN_VERSION);
     }
 
     /** Installs a newer node directory, and disconnects the nodes that were removed or have a new address. */
@@ -154,11 +161,11 @@ public final class EngineTransport implements Network {
         });
     }
 
-    /** Starts to close each connection that this loop opened and that has carried nothing since the previous call. */
+    /** Starts to close each connection that this loop opened and that has carried nothing since the previous call. A guest needs its connections as soon as the load rises. */
     void closeIdleConnections() {
         peers.values().forEach(peer -> peer.link.trimBuffer());
         for (Connection connection : List.copyOf(outboundConnections)) {
-            if (connection.pollIdle()) {
+            if (connection.pollIdle() && !loop.isGuest()) {
                 sendClosingFrame(connection);
             }
         }
@@ -173,6 +180,7 @@ public final class EngineTransport implements Network {
         // A machine that lost power left these half open.
         closeConnections(other -> other.nodeId() == nodeId && other.incarnation() < handshake.incarnation());
         connections.put(connection, handshake);
+        messageVersions.put(nodeId, handshake.messageVersion());
         connection.addCloseListener(() -> connections.remove(connection));
         FencedFrames frames = new FencedFrames(
                 connection, nodeId, member.schemaFence(), payload -> readFrame(connection, handshake, payload));
@@ -181,7 +189,6 @@ public final class EngineTransport implements Network {
         if (peer != null
                 && handshake.loopIndex() == loopIndex % handshake.loopCount()
                 && (isPreferred || !peer.link.isConnected())) {
-            peer.messageVersion = handshake.messageVersion();
             peer.link.attach(connection);
         }
     }
@@ -264,7 +271,6 @@ public final class EngineTransport implements Network {
     private final class Peer implements Link.Owner {
         private final int nodeId;
         private final Link link;
-        private int messageVersion = UNKNOWN_VERSION;
 
         /** The other loops that have sent through the link since it was last unreachable. */
         private long otherSenderMask;

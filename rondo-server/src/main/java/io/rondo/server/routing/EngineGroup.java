@@ -127,14 +127,15 @@ public final class EngineGroup implements EngineTransport.Receiver, EngineDirect
         // No engine may send to another before that one's loop is inside this task.
         Phaser barrier = new Phaser(distinctLoops.size());
         return CompletableFuture.allOf(distinctLoops.stream()
-                .map(loop -> loop.supply(() -> {
-                    barrier.arriveAndAwaitAdvance();
-                    IntStream.range(0, loops.size())
-                            .filter(index -> loops.get(index) == loop)
-                            .forEach(index -> startEngine(engines.get(index), loop, evidence));
-                    return loop;
-                }))
-                .toArray(CompletableFuture<?>[]::new));
+                        .map(loop -> loop.supply(() -> {
+                            barrier.arriveAndAwaitAdvance();
+                            IntStream.range(0, loops.size())
+                                    .filter(index -> loops.get(index) == loop)
+                                    .forEach(index -> startEngine(engines.get(index), loop, evidence));
+                            return loop;
+                        }))
+                        .toArray(CompletableFuture<?>[]::new))
+                .thenRun(loops.getFirst().getPool()::allowSharing);
     }
 
     /** Call after {@link #start}. The first call starts the scrub, which compares up to one chunk per loop and interval. */

@@ -12,7 +12,9 @@ import io.rondo.protocol.message.Message;
 import io.rondo.server.disk.Identity;
 import io.rondo.server.fault.FaultInjector;
 import io.rondo.server.loop.EventLoop;
+import io.rondo.server.loop.LoopPool;
 import io.rondo.server.loop.Sockets;
+import io.rondo.server.loop.ThreadSharing;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -46,6 +48,7 @@ final class TestPeer implements EngineTransport.Receiver {
     final Map<Integer, Progress> observations = new ConcurrentHashMap<>();
 
     private final EventLoop controlLoop = new EventLoop("control", failure::complete);
+    private final LoopPool pool = new LoopPool();
     private final List<EventLoop> loops;
     private final Connector connector = new Connector(null, new FaultInjector(null, "127.0.0.1"));
     private final ControlTransport controlTransport =
@@ -57,7 +60,7 @@ final class TestPeer implements EngineTransport.Receiver {
     private volatile ClusterState state;
 
     TestPeer(int loopCount) throws IOException {
-        loops = Stream.generate(() -> new EventLoop("loop", failure::complete))
+        loops = Stream.generate(() -> new EventLoop("loop", pool, failure::complete))
                 .limit(loopCount)
                 .toList();
         handshaker = new Handshaker(
@@ -123,6 +126,20 @@ final class TestPeer implements EngineTransport.Receiver {
             }
             messages.forEach(message -> transports.getFirst().send(nodeId, Network.ROUTED, message));
         });
+    }
+
+    /** Sends {@code message} after all loops have moved to one thread, which on a slow machine they may have left again. */
+    void sendAsGuest(int loopIndex, int nodeId, Message message) {
+        runOn(loops.get(loopIndex), () -> {
+            ThreadSharing.setActiveThreadCount(pool, 1);
+            transports.get(loopIndex).send(nodeId, Network.ROUTED, message);
+        });
+    }
+
+    int getMessageVersion(int loopIndex, int nodeId) {
+        return loops.get(loopIndex)
+                .supply(() -> transports.get(loopIndex).getMessageVersion(nodeId))
+                .join();
     }
 
     int getConnectionCount(int loopIndex) {

@@ -118,6 +118,19 @@ class TransportTest {
     }
 
     @Test
+    void guestSendsThroughTheConnectionOfItsHost() {
+        joinBoth();
+
+        await().until(() -> {
+            first.sendAsGuest(1, 2, PING);
+            return second.deliveries.contains(new Delivery(1, 1, 0, Network.ROUTED, PING));
+        });
+
+        assertThat(first.getConnectionCount(2)).isZero();
+        assertThat(first.getMessageVersion(2, 2)).isNotEqualTo(Network.UNKNOWN_VERSION);
+    }
+
+    @Test
     void eachLoopReachesItsCounterpartInBothDirections() {
         joinBoth();
         for (int loop = 0; loop < 3; loop++) {
