@@ -1,5 +1,7 @@
 package io.rondo.protocol.coordinator;
 
+import static java.util.Objects.requireNonNull;
+
 import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.execution.BatchInput;
 import io.rondo.protocol.execution.Program;
@@ -25,6 +27,8 @@ import io.rondo.protocol.txn.TxnId;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -33,9 +37,6 @@ import java.util.stream.IntStream;
  * Tokens are identified by their index in the definition. See journal/batch-omission.md.
  */
 final class AnchoredProposal implements ActiveProposal, AnchoredOrder.Listener {
-    /** A token needs a vote and possibly a second read. */
-    private static final int MIN_TIMEOUTS_BEFORE_OMISSION = 2;
-
     /** The limit doubles with each omission of a command, up to this or to {@code Limits.minStallMicros}. */
     private static final int MAX_TIMEOUTS_BEFORE_OMISSION = 8;
 
@@ -57,7 +58,6 @@ final class AnchoredProposal implements ActiveProposal, AnchoredOrder.Listener {
     private final AnchoredOrder order;
     private final BatchInput input;
     private final Retransmitter.Retry retry;
-    private final long deadlineMicros;
 
     /** For each token, the highest {@link Request#omissionCount} of its commands. */
     private final int[] omissionCounts;
@@ -82,6 +82,7 @@ final class AnchoredProposal implements ActiveProposal, AnchoredOrder.Listener {
 
     private Phase phase = Phase.PREPARING;
     private Scheduler.Timer omissionTimer = Scheduler.Timer.NONE;
+    private long deadlineMicros;
     private long roundStartMicros;
 
     /** The time that the first majority of votes on the anchor has taken. */
@@ -91,6 +92,9 @@ final class AnchoredProposal implements ActiveProposal, AnchoredOrder.Listener {
 
     /** The last time at which another token than the anchor became ready, or 0. */
     private long lastReadyMicros;
+
+    /** The time in which half of those tokens have become ready, or 0. */
+    private long medianMicros;
 
     private boolean isAnchorOrdered;
     private boolean needsSlowPath;
@@ -276,9 +280,7 @@ final class AnchoredProposal implements ActiveProposal, AnchoredOrder.Listener {
         if (phase != Phase.PREPARING) {
             return;
         }
-        if (anchorVoteMicros == 0 && order.hasVoteMajority(anchorIndex)) {
-            anchorVoteMicros = coordinator.scheduler.getNowMicros() - roundStartMicros;
-        }
+        measureReplies();
         if (omittedIndexes.get(anchorIndex) || omittedIndexes.cardinality() == shards.length - 1) {
             abandon();
             return;
@@ -296,6 +298,17 @@ final class AnchoredProposal implements ActiveProposal, AnchoredOrder.Listener {
         announceOmissions();
         announceOrders();
         input.sendRequests();
+    }
+
+    private void measureReplies() {
+        if (anchorVoteMicros == 0 && order.hasVoteMajority(anchorIndex)) {
+            anchorVoteMicros = coordinator.scheduler.getNowMicros() - roundStartMicros;
+        }
+        int readyCount = readyIndexes.cardinality() - (readyIndexes.get(anchorIndex) ? 1 : 0);
+        if (medianMicros == 0 && 2 * readyCount >= shards.length - 1) {
+            medianMicros = Math.max(1, lastReadyMicros - roundStartMicros);
+            omissionTimer.cancel();
+        }
     }
 
     private boolean isAwaitingVotes() {
@@ -322,20 +335,22 @@ final class AnchoredProposal implements ActiveProposal, AnchoredOrder.Listener {
     }
 
     /**
-     * The time from which a token is late. No token is expected sooner than the votes on the anchor. One timeout after the anchor is ready remains
-     * for a command that was omitted before, which may have waited for the same predecessor, and if no command is ready yet.
+     * The time from which a token is late. In a first attempt, that is when it has taken half as long again as the median token. Otherwise
+     * its limit follows its own replicas, and while most tokens are missing, they may have waited for the anchor's predecessor.
      */
     private long getOmissionMicros(int index) {
+        if (medianMicros > 0 && omissionCounts[index] == 0) {
+            return roundStartMicros + medianMicros + medianMicros / 2 + coordinator.roundTrips.getVoteMarginMicros();
+        }
         long timeoutMicros = Math.max(coordinator.roundTrips.getTimeoutMicros(shards[index]), anchorVoteMicros);
         long limitMicros = Math.min(
-                (MIN_TIMEOUTS_BEFORE_OMISSION * timeoutMicros) << Math.min(omissionCounts[index], Short.SIZE),
+                timeoutMicros << Math.clamp(omissionCounts[index] - 1, 0, Short.SIZE),
                 Math.max(
                         MAX_TIMEOUTS_BEFORE_OMISSION * timeoutMicros,
                         coordinator.settings.limits().minStallMicros()));
-        boolean hasGracePeriod = omissionCounts[index] > 0 || lastReadyMicros == 0;
         return Math.max(
                 roundStartMicros + limitMicros,
-                hasGracePeriod && !needsSlowPath ? anchorReadyMicros + timeoutMicros : 0);
+                needsSlowPath || medianMicros > 0 ? 0 : anchorReadyMicros + timeoutMicros);
     }
 
     /** The missing vote would decide between the paths, and is late. */
@@ -353,6 +368,7 @@ final class AnchoredProposal implements ActiveProposal, AnchoredOrder.Listener {
         roundStartMicros = coordinator.scheduler.getNowMicros();
         isAnchorOrdered = false;
         lastReadyMicros = 0;
+        medianMicros = 0;
         anchorReadyMicros = Long.MAX_VALUE;
         omissionTimer.cancel();
         readyIndexes.clear();
@@ -392,7 +408,7 @@ final class AnchoredProposal implements ActiveProposal, AnchoredOrder.Listener {
     private void execute() {
         List<Request> included = new ArrayList<>(batch.size());
         List<Request> omitted = new ArrayList<>(0);
-        for (Request request : batch) {
+        for (Request request : requests) {
             (isReady(request) && !markIfLarge(request) ? included : omitted).add(request);
         }
         omitted.forEach(request -> request.omissionCount++);
@@ -400,7 +416,7 @@ final class AnchoredProposal implements ActiveProposal, AnchoredOrder.Listener {
             abandon();
             return;
         }
-        Program includedProgram = omitted.isEmpty() ? program : Coordinator.createProgram(included);
+        Program includedProgram = included.size() == batch.size() ? program : Coordinator.createProgram(included);
         int[] indexes = new int[includedProgram.getTokens().length];
         for (int index = 0, count = 0; index < shards.length; index++) {
             if (count < indexes.length
@@ -499,7 +515,10 @@ final class AnchoredProposal implements ActiveProposal, AnchoredOrder.Listener {
     }
 
     private void onTimeout() {
-        if (coordinator.scheduler.getNowMicros() >= deadlineMicros || isBlockingOtherTokens()) {
+        if (phase == Phase.PREPARING && coordinator.scheduler.getNowMicros() >= deadlineMicros) {
+            returnExpiredRequests();
+        }
+        if (requests.isEmpty() || coordinator.scheduler.getNowMicros() >= deadlineMicros || isBlockingOtherTokens()) {
             abandon();
             return;
         }
@@ -510,6 +529,16 @@ final class AnchoredProposal implements ActiveProposal, AnchoredOrder.Listener {
             awaitedIndexes.stream().forEach(input::repeatRequest);
             scheduleAdvance();
         }
+    }
+
+    /** They will not run, so their failure is definite. */
+    private void returnExpiredRequests() {
+        long limitMicros = ResultDelivery.getExpiryLimitMicros(coordinator);
+        Map<Boolean, List<Request>> byExpiry = requests.stream()
+                .collect(Collectors.partitioningBy(request -> request.getTimeoutMicros() <= limitMicros));
+        requests = requireNonNull(byExpiry.get(false));
+        deadlineMicros = ResultDelivery.getEarliestTimeoutMicros(requests);
+        returnRequests(requireNonNull(byExpiry.get(true)));
     }
 
     /** Whether the transaction cannot finish, because a token that it can no longer omit is unavailable. */

@@ -41,7 +41,7 @@ final class OutcomeProposal implements ActiveProposal {
     private final List<Request> batch;
     private final List<Request> requests;
     private final ProposalListener listener;
-    private final long waitMicros;
+    private final long waitStartMicros;
     private final Accept accept;
     private final Shards[] shards;
     private final Tally accepted;
@@ -83,7 +83,7 @@ final class OutcomeProposal implements ActiveProposal {
         this.requests = requests;
         this.listener = listener;
         this.path = path;
-        this.waitMicros = waitMicros;
+        this.waitStartMicros = coordinator.scheduler.getNowMicros() - waitMicros;
         this.accept = new Accept(
                 id,
                 new long[] {anchorToken},
@@ -190,7 +190,7 @@ final class OutcomeProposal implements ActiveProposal {
         isDecided = true;
         retry.cancel();
         scheduleTimeout();
-        listener.onExecuted(batch, outcomeWithResults, waitMicros);
+        listener.onExecuted(batch, outcomeWithResults, coordinator.scheduler.getNowMicros() - waitStartMicros);
         int resultCount = outcomeWithResults.results().size();
         IntList releasedIndexes = new IntArrayList();
         IntStream.range(0, resultCount).forEach(index -> awaitNextToken(index, releasedIndexes));

@@ -6,7 +6,7 @@ import java.util.List;
 
 /** Learns of the end of the transaction from the first three calls, and gets each unanswered request back once in {@link #onResults}. */
 interface ProposalListener {
-    /** The transaction has waited for its predecessors for {@code waitMicros}. */
+    /** The transaction has waited for its predecessors and its anchor for {@code waitMicros}. */
     void onExecuted(List<Request> batch, Outcome outcome, long waitMicros);
 
     void onInvalidated(List<Request> batch);

@@ -57,12 +57,14 @@ final class ResultDelivery {
         return micros;
     }
 
-    /**
-     * Reports the {@code requests} that have timed out, and returns the next timeout, or {@link Long#MAX_VALUE}. Requests that are within a
-     * hundredth of their timeout expire too, which bounds the number of these calls.
-     */
+    /** Requests that are within a hundredth of their timeout expire too, which bounds the number of timers. */
+    static long getExpiryLimitMicros(Coordinator coordinator) {
+        return coordinator.scheduler.getNowMicros() + coordinator.settings.requestTimeoutMicros() / 100;
+    }
+
+    /** Reports the {@code requests} that have timed out, and returns the next timeout, or {@link Long#MAX_VALUE}. */
     static long expireRequests(Coordinator coordinator, List<Request> requests, ProposalListener listener) {
-        long limitMicros = coordinator.scheduler.getNowMicros() + coordinator.settings.requestTimeoutMicros() / 100;
+        long limitMicros = getExpiryLimitMicros(coordinator);
         long nextMicros = Long.MAX_VALUE;
         for (Request request : requests) {
             if (request.getTimeoutMicros() > limitMicros) {

@@ -167,6 +167,21 @@ class OmissionScenarioTest {
         scenario.finish();
     }
 
+    /** The first purchase times out after a second, while the votes on the anchor are missing. */
+    @Test
+    void timeoutOfOnePurchaseDiscardsNoOther() {
+        Interception votes = scenario.block(ofType(Vote.class).and(sentBy(2, 3)));
+        Operation expiredPurchase = scenario.appendWithDeadline(1, MILLISECOND, TOKEN_A, TOKEN_B);
+        List<Operation> purchases = submitPurchases(TOKEN_B);
+        scenario.runFor(SECOND + SECOND / 5);
+        votes.release();
+        purchases.forEach(scenario::awaitSuccess);
+
+        assertThat(expiredPurchase.getAnswer()).isEqualTo(new Operation.Answer.Failed(Failure.CONTENTION));
+        assertThat(scenario.getEventCount(Event.COMMAND_RETRIED)).isZero();
+        scenario.finish();
+    }
+
     @Test
     void batchSendsEachNodeOnlyItsOwnTokensInOneRead() {
         Interception reads = scenario.observe(ofType(ReadInputs.class));
