@@ -2,7 +2,6 @@ package io.rondo.simulator.load;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.rondo.testing.KnownBug;
 import org.junit.jupiter.api.Test;
 
 /** The buyers of a drop trade for 3 s, with a round trip of 130 ms. */
@@ -10,10 +9,9 @@ class DistantDropLoadTest {
     @Test
     void dropReturnsToItsRateAfterTheTrades() {
         LoadSimulation simulation = LoadSimulation.runChecked("drop-after-trades seconds=11 warmup=9 trade:at=3,for=3");
-        KnownBug.expectFailure("U252", () -> {
-            assertThat(simulation.summarizeLoad("drop").failureCount()).isZero();
-            assertThat(simulation.summarizeLoad("drop").successesPerSecond())
-                    .isGreaterThan(0.8 * simulation.summarizeLoad("drop", 2, 3).successesPerSecond());
-        });
+
+        assertThat(simulation.summarizeLoad("drop").failureCount()).isZero();
+        assertThat(simulation.summarizeLoad("drop").successesPerSecond())
+                .isGreaterThan(0.8 * simulation.summarizeLoad("drop", 2, 3).successesPerSecond());
     }
 }

@@ -2,7 +2,6 @@ package io.rondo.simulator.load;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.rondo.testing.KnownBug;
 import org.junit.jupiter.api.Test;
 
 /** A drop on 36 uneven machines, whose buyers are in the main job and in trades. */
@@ -14,9 +13,7 @@ class SharedBuyersLoadTest {
         assertThat(simulation.summarizeLoad("drop", 0, 3).failureCount()).isZero();
         assertThat(drop.successesPerSecond()).isGreaterThan(20_000);
         assertThat(simulation.summarizeLoad("main", 0, 3).failureCount()).isZero();
-        KnownBug.expectFailure(
-                "U250",
-                () -> assertThat(simulation.summarizeLoad("main").p99Millis())
-                        .isLessThan(2 * simulation.summarizeLoad("main", 0, 1).p99Millis()));
+        assertThat(simulation.summarizeLoad("main").p99Millis())
+                .isLessThan(2 * simulation.summarizeLoad("main", 0, 1).p99Millis());
     }
 }
