@@ -30,14 +30,15 @@ If the survivor knew the outcome, and could not reach the buyer during the 5 s b
 
 ## Evidence
 
-All of it was run by a model, on the first version that had both slices and omission.
+All of it was run by a model, on the first two versions that had both slices and omission.
 
 | Check | Result |
 |---|---|
-| Campaigns with [more drops](patches/campaigns-with-more-drops.patch): 1,300 seeds on a static ring, 200 with ring changes, 300 with an archive, 100 with CQL | No violation in 107,000 outcomes, 5,800 omitted commands, 2,300 adopted outcomes and 1,600 omissions by promises |
+| Campaigns with [more drops](patches/campaigns-with-more-drops.patch): 2,500 seeds on a static ring, 500 with ring changes, 300 with an archive, 160 with CQL | No violation in 188,000 outcomes, 18,000 omitted commands, 4,000 adopted outcomes and 2,900 omissions by promises |
 | `LossScenarioTest` with 1,200 seeds for each of its three random tests | No violation |
 | The 16 planted bugs `slice-*` | Each is detected by a scenario |
 | `verify --scenario drop,drop-majority`, seeds 1 and 2, 30 s of faults | 4 of 4 runs passed |
+| The same with `--upgrade-from` 0.7.0, seed 1 | 2 of 2 runs passed |
 | `load drop-36 cpu=2`, in which the drop's coordinator crashes | About 2 recoveries a second, and 1,387 bytes for each success. The other loads had no error after the second of the crash. |
 | A part of 4 MB after a crash ([X206](bugs/X206-recovery-repeats-a-large-outcome.md)) | 88 copies before, 14 with slices alone, and 6 once only the replication sends a large part |
 

@@ -106,13 +106,13 @@ class ArchitectureTest {
                 .check(CLASSES);
     }
 
-    /** The proofs are a single token, a counted majority, a status that only these messages set, and a part without its whole outcome. */
+    /** The proofs are a single token, a counted majority, a status that only these messages set, a part without its whole outcome, and one whose anchor keeps that. */
     @Test
     void onlyProofOfReplicationConstructsAReplicatedOutcome() {
         noClasses()
                 .that()
                 .haveNameNotMatching(
-                        ".*\\.(Evaluation|Apply|ApplyDelta|OutcomeReplicator|TxnState|AppliedOutcomes|OutcomeCodec)")
+                        ".*\\.(Evaluation|Apply|ApplyDelta|OutcomeReplicator|TxnState|AppliedOutcomes|OutcomeCodec|StoreParts)")
                 .should()
                 .callConstructorWhere(DescribedPredicate.<JavaAccess<?>>describe(
                         "claims replication",
