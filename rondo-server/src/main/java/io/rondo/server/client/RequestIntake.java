@@ -8,9 +8,9 @@ import java.util.function.LongSupplier;
  * Bounds the requests that one iteration of an event loop starts. A request needs several iterations, so a loop that started all its input
  * would finish ever less of it. The excess waits undecoded, where a refusal costs almost nothing. Confined to the loop. See journal/admission.md.
  */
-final class RequestIntake {
+public final class RequestIntake {
     /** A request that receives exactly one of these calls. */
-    interface Waiter {
+    public interface Waiter {
         void start();
 
         void refuse();
@@ -35,7 +35,7 @@ final class RequestIntake {
     private int startedCount;
     private boolean isFinishScheduled;
 
-    RequestIntake(Loop loop, LongSupplier clockMicros, long timeoutMicros, long maxBytes) {
+    public RequestIntake(Loop loop, LongSupplier clockMicros, long timeoutMicros, long maxBytes) {
         this.loop = loop;
         this.clockMicros = clockMicros;
         this.timeoutMicros = timeoutMicros;
@@ -43,7 +43,7 @@ final class RequestIntake {
     }
 
     /** Counts a request and returns true if it may start at once. */
-    boolean tryStart() {
+    public boolean tryStart() {
         if (!waiting.isEmpty() || startedCount >= REQUESTS_PER_ITERATION) {
             return false;
         }
@@ -52,7 +52,7 @@ final class RequestIntake {
         return true;
     }
 
-    void addRequest(Waiter request, int frameBytes, long deadlineMicros) {
+    public void addRequest(Waiter request, int frameBytes, long deadlineMicros) {
         Entry entry = new Entry(request, frameBytes + ENTRY_BYTES, deadlineMicros);
         waiting.add(entry);
         byteCount += entry.byteCount();

@@ -17,8 +17,10 @@ public final class CpuMeter {
         PROPOSED_TOKEN(1_500),
         ROW_READ(800),
         ROW_WRITE(900),
-        /** Decoding, binding and answering a client's frame. */
-        CLIENT_REQUEST(7_000),
+        /** Reading a client's frame, and writing its response. */
+        CLIENT_FRAME(2_000),
+        /** Decoding and binding it. */
+        CLIENT_REQUEST(5_000),
         COMMAND_SUBMISSION(1_500),
         COMMAND_DECODING(2_000),
         STATEMENT_EXECUTION(1_000);
@@ -27,10 +29,6 @@ public final class CpuMeter {
 
         Work(long nanos) {
             this.nanos = nanos;
-        }
-
-        public long getNanos() {
-            return nanos;
         }
     }
 

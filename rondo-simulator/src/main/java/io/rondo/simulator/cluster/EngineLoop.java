@@ -27,7 +27,9 @@ import io.rondo.simulator.disk.DataDirectory;
 import io.rondo.simulator.disk.RowTable;
 import io.rondo.simulator.workload.SimulatedExpiryRules;
 import io.rondo.simulator.workload.TestRows;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Queue;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +51,7 @@ public final class EngineLoop implements Replica, Network {
     private final Engine engine;
     private final LargeRowTokens largeRowTokens = new LargeRowTokens();
     private final ByteWriter encodingBuffer = new ByteWriter();
+    private final Queue<Runnable> tasksAfterPoll = new ArrayDeque<>();
     private long chargedJournalBytes;
 
     EngineLoop(
@@ -216,9 +219,9 @@ public final class EngineLoop implements Replica, Network {
         sendBuffer.flush();
     }
 
-    /** Occupies this loop with {@code work} that does not reach its engine. */
-    public void addWork(Work work) {
-        tasks.addBusyMicros(Math.round(work.getNanos() * process.getMachine().getCpuCostFactor() / 1_000));
+    /** Runs {@code task} at the end of the current iteration. */
+    public void runAfterPoll(Runnable task) {
+        tasksAfterPoll.add(task);
     }
 
     /** The CPU time that this loop has used. */
@@ -233,6 +236,9 @@ public final class EngineLoop implements Replica, Network {
         cpuMeter.chargeWork(Work.BYTE, Math.max(0, getUnsyncedBytes() - chargedJournalBytes));
         chargedJournalBytes = getUnsyncedBytes();
         flush();
+        while (!tasksAfterPoll.isEmpty()) {
+            tasksAfterPoll.remove().run();
+        }
         return nextPollMicros;
     }
 

@@ -40,14 +40,6 @@ public final class TaskLoop {
         }
     }
 
-    /** Delays the next iteration by {@code durationMicros} of other work. */
-    void addBusyMicros(long durationMicros) {
-        if (durationMicros > 0) {
-            busyUntilMicros = Math.max(busyUntilMicros, process.getMonotonicMicros()) + durationMicros;
-            totalBusyMicros += durationMicros;
-        }
-    }
-
     long getTotalBusyMicros() {
         return totalBusyMicros;
     }
@@ -68,7 +60,9 @@ public final class TaskLoop {
             tasks.remove().run();
         }
         pollMicros = poller.getAsLong();
-        addBusyMicros(cpuMeter.finishIteration());
+        long durationMicros = cpuMeter.finishIteration();
+        busyUntilMicros += durationMicros;
+        totalBusyMicros += durationMicros;
         startTimer();
     }
 

@@ -53,6 +53,7 @@ final class LoadCluster {
     private final BitSet idempotentOperationIds = new BitSet();
     private final Map<NodeProcess, HomeTokenSelector> selectors = new HashMap<>();
     private final Map<NodeProcess, Set<Consumer<Operation.Answer>>> pendingAttempts = new HashMap<>();
+    private final Map<EngineLoop, ClientLoop> clientLoops = new HashMap<>();
     private final Hardware hardware;
     private final long startMicros;
 
@@ -204,9 +205,23 @@ final class LoadCluster {
             Operation operation,
             @Nullable LoadCommand command,
             Consumer<Operation.Answer> responder) {
-        environment.random().choose(process.getLoops()).addWork(Work.CLIENT_REQUEST);
-        long deadlineMicros = process.getMonotonicMicros()
-                + environment.parameters().settings().requestTimeoutMicros();
+        long timeoutMicros = environment.parameters().settings().requestTimeoutMicros();
+        long deadlineMicros = process.getMonotonicMicros() + timeoutMicros;
+        clientLoops
+                .computeIfAbsent(
+                        environment.random().choose(process.getLoops()), loop -> new ClientLoop(loop, timeoutMicros))
+                .receiveRequest(
+                        deadlineMicros,
+                        () -> routeRequest(process, operation, command, deadlineMicros, responder),
+                        () -> responder.accept(new Operation.Answer.Failed(Failure.EVENT_LOOP_BACKLOG)));
+    }
+
+    private void routeRequest(
+            NodeProcess process,
+            Operation operation,
+            @Nullable LoadCommand command,
+            long deadlineMicros,
+            Consumer<Operation.Answer> responder) {
         if (command == null) {
             Operation.Request.Read read = (Operation.Request.Read) operation.getRequest();
             process.getLoop(operation.getFirstToken())
