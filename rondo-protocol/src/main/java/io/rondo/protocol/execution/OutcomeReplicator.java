@@ -154,6 +154,7 @@ public final class OutcomeReplicator {
         Scheduler.Timer broadcastTimer = Scheduler.Timer.NONE;
         Scheduler.Timer expiry = Scheduler.Timer.NONE;
         long sentMicros;
+        long nextCheckMicros = Long.MIN_VALUE;
 
         /** So many leading tokens have a majority, which spares each reply a pass over a whole batch. */
         int storedPrefixLength;
@@ -181,10 +182,15 @@ public final class OutcomeReplicator {
             }
         }
 
+        /** The replicas of each token may ask, and the check takes time for each token, so it runs once in a timeout. */
         void resendIfDue() {
-            long intervalMicros =
-                    2 * retransmitter.getMaxDelayMicros(roundTrips.getTimeoutMicros(shards)) + delayMicros;
-            if (scheduler.getNowMicros() - sentMicros >= intervalMicros) {
+            long nowMicros = scheduler.getNowMicros();
+            if (nowMicros < nextCheckMicros) {
+                return;
+            }
+            long timeoutMicros = roundTrips.getTimeoutMicros(shards);
+            nextCheckMicros = nowMicros + timeoutMicros;
+            if (nowMicros - sentMicros >= 2 * retransmitter.getMaxDelayMicros(timeoutMicros) + delayMicros) {
                 resend();
             }
         }
