@@ -96,7 +96,7 @@ public final class EventLoop implements Loop {
 
     /** The total duration of the own thread's iterations that took several milliseconds. Thread-safe. */
     public long getStallNanos() {
-        return thread.getStatistics().getStallNanos();
+        return thread.getStatistics().getTotals().stallNanos();
     }
 
     /** The CPU time of this loop's own thread, or 0 unless it is running. Thread-safe. */

@@ -2,10 +2,13 @@ package io.rondo.server.loop;
 
 /** The iterations of one {@link LoopThread}. Only that thread records; any thread reads. */
 final class IterationStatistics {
-    /** Some iterations, and the time for which they have run. */
-    record Totals(long count, long durationNanos) {
+    /** Some iterations, the time for which they have run, and the part of it in iterations of several milliseconds. */
+    record Totals(long count, long durationNanos, long stallNanos) {
+        static final Totals ZERO = new Totals(0, 0, 0);
+
         Totals subtract(Totals earlier) {
-            return new Totals(count - earlier.count, durationNanos - earlier.durationNanos);
+            return new Totals(
+                    count - earlier.count, durationNanos - earlier.durationNanos, stallNanos - earlier.stallNanos);
         }
     }
 
@@ -17,23 +20,21 @@ final class IterationStatistics {
     /** A longer iteration is a stall. */
     private static final long MAX_NORMAL_DURATION_NANOS = 3_000_000;
 
-    private volatile Totals totals = new Totals(0, 0);
+    private volatile Totals totals = Totals.ZERO;
     private volatile long lastEndNanos;
-    private volatile long stallNanos;
     private long recentDurationNanos;
 
-    /** An iteration without {@code hasWork} has only polled, and does not count. */
+    /** An iteration without {@code hasWork} has only polled, and counts only if it has stalled. */
     void recordIteration(long startNanos, long endNanos, boolean hasWork) {
         lastEndNanos = endNanos;
         long durationNanos = endNanos - startNanos;
-        if (durationNanos > MAX_NORMAL_DURATION_NANOS) {
-            stallNanos = getStallNanos() + durationNanos;
-        }
-        if (hasWork) {
-            long sampleNanos = Math.min(durationNanos, MAX_SAMPLE_NANOS);
-            recentDurationNanos += (sampleNanos - recentDurationNanos) / RECENT_ITERATION_COUNT;
+        long stallNanos = durationNanos > MAX_NORMAL_DURATION_NANOS ? durationNanos : 0;
+        if (hasWork || stallNanos > 0) {
+            recentDurationNanos +=
+                    (Math.min(durationNanos, MAX_SAMPLE_NANOS) - recentDurationNanos) / RECENT_ITERATION_COUNT;
             Totals previous = totals;
-            totals = new Totals(previous.count() + 1, previous.durationNanos() + sampleNanos);
+            totals = new Totals(
+                    previous.count() + 1, previous.durationNanos() + durationNanos, previous.stallNanos() + stallNanos);
         }
     }
 
@@ -48,10 +49,5 @@ final class IterationStatistics {
 
     long getLastEndNanos() {
         return lastEndNanos;
-    }
-
-    /** The total duration of the iterations that took several milliseconds. */
-    long getStallNanos() {
-        return stallNanos;
     }
 }

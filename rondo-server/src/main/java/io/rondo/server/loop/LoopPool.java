@@ -30,7 +30,7 @@ public final class LoopPool {
     /** Returns the index of {@code loop}. Call before any loop starts. */
     synchronized int addLoop(EventLoop loop) {
         loops.add(loop);
-        earlierIterations.add(new Totals(0, 0));
+        earlierIterations.add(Totals.ZERO);
         activeThreadCount = loops.size();
         return loops.size() - 1;
     }

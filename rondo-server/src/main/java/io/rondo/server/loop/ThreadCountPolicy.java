@@ -44,8 +44,13 @@ final class ThreadCountPolicy {
         boolean canHalve = threadCount > MIN_THREAD_COUNT
                 && nowNanos - backoffEndNanos >= 0
                 && 2 * meanCount > pollCount
-                && iterations.stream()
-                        .allMatch(totals -> totals.durationNanos() < totals.count() * MAX_DURATION_TO_HALVE_NANOS);
+                && iterations.stream().allMatch(ThreadCountPolicy::areShort);
         return canHalve ? Math.ceilDiv(threadCount, 2) : threadCount;
+    }
+
+    /** The mean would hide the few long iterations in which a loop executes the batches of a drop. */
+    private static boolean areShort(Totals iterations) {
+        return iterations.stallNanos() == 0
+                && iterations.durationNanos() < iterations.count() * MAX_DURATION_TO_HALVE_NANOS;
     }
 }

@@ -12,9 +12,9 @@ import org.junit.jupiter.api.Test;
 
 class ThreadCountPolicyTest {
     private static final int LOOP_COUNT = 12;
-    private static final Totals SHORT_ITERATIONS = new Totals(800, 800 * 60_000);
-    private static final Totals LONG_ITERATIONS = new Totals(400, 400 * 200_000);
-    private static final Totals FEW_ITERATIONS = new Totals(50, 50 * 20_000);
+    private static final Totals SHORT_ITERATIONS = new Totals(800, 800 * 60_000, 0);
+    private static final Totals LONG_ITERATIONS = new Totals(400, 400 * 200_000, 0);
+    private static final Totals FEW_ITERATIONS = new Totals(50, 50 * 20_000, 0);
 
     private final ThreadCountPolicy policy = new ThreadCountPolicy(0);
 
@@ -28,6 +28,17 @@ class ThreadCountPolicyTest {
     @Test
     void oneThreadWithLongIterationsKeepsTheCount() {
         assertThat(selectThreadCount(List.of(SHORT_ITERATIONS, LONG_ITERATIONS, SHORT_ITERATIONS), 0))
+                .isEqualTo(3);
+    }
+
+    @Test
+    void oneLongIterationAmongManyShortOnesKeepsTheCount() {
+        IterationStatistics statistics = new IterationStatistics();
+        for (int index = 0; index < 800; index++) {
+            statistics.recordIteration(0, index == 0 ? 10_000_000 : 30_000, true);
+        }
+
+        assertThat(selectThreadCount(List.of(SHORT_ITERATIONS, statistics.getTotals(), SHORT_ITERATIONS), 0))
                 .isEqualTo(3);
     }
 
@@ -54,7 +65,7 @@ class ThreadCountPolicyTest {
 
         statistics.recordIteration(0, 50_000_000, true);
         assertThat(statistics.getRecentDurationNanos()).isLessThan(MAX_SHARED_DURATION_NANOS);
-        assertThat(statistics.getStallNanos()).isEqualTo(50_000_000);
+        assertThat(statistics.getTotals().stallNanos()).isEqualTo(50_000_000);
 
         for (int index = 0; index < 8; index++) {
             statistics.recordIteration(0, 1_000_000, true);
