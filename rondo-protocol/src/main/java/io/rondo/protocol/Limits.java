@@ -57,7 +57,7 @@ public record Limits(
                 /* maxLargeBytes= */ 2 << 20,
                 /* maxUnsyncedBytes= */ 64 << 20,
                 /* maxChainLength= */ 4,
-                /* maxChainMicros= */ requestTimeoutMicros / 8,
+                /* maxChainMicros= */ requestTimeoutMicros / 5,
                 /* leaseMicros= */ requestTimeoutMicros / 3,
                 /* longWaitMicros= */ requestTimeoutMicros / 30,
                 /* minStallMicros= */ requestTimeoutMicros / 15,

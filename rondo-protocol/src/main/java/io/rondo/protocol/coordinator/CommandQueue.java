@@ -72,6 +72,9 @@ final class CommandQueue implements ProposalListener {
     /** Whether most waiting commands have proved to share other tokens with the transactions in flight. */
     private boolean isPipelineBlocked;
 
+    /** A batch without an anchor fails as a whole, also if it is too large for slow nodes. Its retry must not fail in the same way. */
+    private int maxBatchSize = Integer.MAX_VALUE;
+
     private int pipelineDepth = MAX_IN_FLIGHT;
     private boolean isFlushScheduled;
 
@@ -103,6 +106,7 @@ final class CommandQueue implements ProposalListener {
             sharedChainCountdown = followsOtherCoordinator ? MAX_IN_FLIGHT : Math.max(0, sharedChainCountdown - 1);
         } else if (kind == Kind.CONTENDED_GROUP) {
             adjustPipelineDepth(batch, waitMicros);
+            batcher.conflicts.onBatchServed(batch, token);
         }
         finishTransaction(batch, true);
     }
@@ -156,6 +160,11 @@ final class CommandQueue implements ProposalListener {
     }
 
     private void finishTransaction(List<Request> batch, boolean isExecuted) {
+        if (kind == Kind.CONTENDED_GROUP && sharedToken.isEmpty()) {
+            maxBatchSize = isExecuted
+                    ? Math.max(maxBatchSize, batch.size() + batch.size() / 8)
+                    : Math.max(Limits.MIN_AMORTIZED_COMMANDS, batch.size() / 2);
+        }
         hasExecutedLast = isExecuted;
         isPipelineBlocked = false;
         pipelineDepth = isExecuted ? pipelineDepth : MAX_IN_FLIGHT;
@@ -295,7 +304,7 @@ final class CommandQueue implements ProposalListener {
     /** Takes requests in arrival order. Those with a bottleneck leave the queue, so that they cannot delay the others. */
     private BatchBuilder takeBatch(LongSet excludedTokens) {
         BatchBuilder batch = new BatchBuilder(
-                Math.min(waiting.size(), batcher.settings.maxBatchCommands()),
+                Math.min(waiting.size(), Math.min(maxBatchSize, batcher.settings.maxBatchCommands())),
                 getBatchBudgetMicros(),
                 microsPerCommand);
 

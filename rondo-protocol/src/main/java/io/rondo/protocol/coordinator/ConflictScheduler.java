@@ -7,6 +7,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -56,9 +57,6 @@ final class ConflictScheduler {
     void onAnswered(Request request) {
         unansweredCount--;
         batcher.detector.removeRequest(request);
-        if (request.senderHomeToken != Request.NO_HOME_TOKEN) {
-            linkAndPublish(request); // The replicas may have reported further contended tokens meanwhile.
-        }
         request.windowLease.runIfScheduled();
     }
 
@@ -79,6 +77,15 @@ final class ConflictScheduler {
                 advanceBacklog(shards);
             }
         });
+    }
+
+    /** Handles the success of a batch of {@code homeToken}, whose replicas may have reported further contended tokens. */
+    void onBatchServed(List<Request> batch, long homeToken) {
+        long roundTripMicros = batcher.roundTrips.getSteadyRoundTripMicros(batcher.getShards(homeToken));
+        for (Request request : batch) {
+            batcher.contendedTokens.renewMembers(request.command.getTokens(), roundTripMicros);
+            linkAndPublish(request);
+        }
     }
 
     void removeQueue(long homeToken, CommandQueue queue) {
@@ -198,7 +205,6 @@ final class ConflictScheduler {
         batcher.contendedTokens.linkTokens(request.command.getTokens());
         long homeToken = findHomeToken(request);
         if (homeToken == request.senderHomeToken || !batcher.getForwarder().tryForward(request, homeToken)) {
-            batcher.contendedTokens.renewMembers(request.command.getTokens());
             linkAndPublish(request);
             batcher.observer.countEvent(Event.COMMAND_BATCHED);
             queuesByHomeToken

@@ -23,13 +23,16 @@ import org.jspecify.annotations.Nullable;
  */
 final class ContendedTokens {
     /** Weights are comparable if their ratio is below this. */
-    private static final int DOMINANCE_RATIO = 4;
+    static final int DOMINANCE_RATIO = 4;
 
     /** Shorter queues differ by chance. */
     private static final int MIN_WEIGHT = 12;
 
-    /** A member of a group stays contended with this rate of commands. Their queue is short only because they are batched. */
+    /** A member of a group stays contended with so many commands in each lifetime, at any round trip. */
     private static final int RENEWING_COMMANDS_PER_LIFETIME = 24;
+
+    /** Single commands that connect many tokens have room for one in so many round trips on each token. */
+    private static final int ROUND_TRIPS_PER_SINGLE_COMMAND = 4;
 
     private static final int PUBLICATIONS_PER_LIFETIME = 3;
 
@@ -58,9 +61,11 @@ final class ContendedTokens {
         raiseWeight(token, Math.max(MIN_WEIGHT, commandCount), lifetimeMicros);
     }
 
-    /** Whether a token with {@code weight} would be dominant in a command on {@code tokens}. */
-    boolean isComparable(int weight, long[] tokens) {
-        return (double) weight * DOMINANCE_RATIO > getMaxWeight(tokens);
+    /** Like {@link #markToken}, but neither starts nor extends the contention. */
+    void updateWeight(long token, int commandCount) {
+        if (contains(token)) {
+            raiseWeight(token, commandCount, 0);
+        }
     }
 
     /** Whether {@code token} shares its commands with other contended tokens of a comparable weight. */
@@ -108,15 +113,14 @@ final class ContendedTokens {
         }
     }
 
-    /** Extends the contention of the group members among {@code tokens}, for a command at their home. */
-    void renewMembers(long[] tokens) {
+    /** Counts a command that a batch has served. Its {@code tokens} stay in their group while it serves more than single commands could. */
+    void renewMembers(long[] tokens, long roundTripMicros) {
+        long extensionMicros = Math.max(
+                lifetimeMicros / RENEWING_COMMANDS_PER_LIFETIME, ROUND_TRIPS_PER_SINGLE_COMMAND * roundTripMicros);
         for (long token : selectDominant(tokens)) {
             if (isInGroup(token)) {
                 long remainingMicros = entries.get(token).expiryMicros - scheduler.getNowMicros();
-                raiseWeight(
-                        token,
-                        MIN_WEIGHT,
-                        Math.min(lifetimeMicros, remainingMicros + lifetimeMicros / RENEWING_COMMANDS_PER_LIFETIME));
+                raiseWeight(token, MIN_WEIGHT, Math.min(lifetimeMicros, remainingMicros + extensionMicros));
             }
         }
     }
@@ -196,7 +200,7 @@ final class ContendedTokens {
         double maxWeight = Math.max(weight, getWeight(findEntry(token)));
         long nowMicros = scheduler.getNowMicros();
         entry.expiryMicros = Math.max(entry.expiryMicros, nowMicros + remainingMicros);
-        entry.initialWeight = maxWeight * lifetimeMicros / (entry.expiryMicros - nowMicros);
+        entry.initialWeight = maxWeight * lifetimeMicros / Math.max(1, entry.expiryMicros - nowMicros);
         scheduleCleanup();
         return entry;
     }

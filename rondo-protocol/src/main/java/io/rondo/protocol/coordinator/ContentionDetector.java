@@ -67,20 +67,33 @@ public final class ContentionDetector {
         return true;
     }
 
-    /** Counts {@code request} until {@link #removeRequest}. A drop's purchases do not mark their buyers. */
+    /**
+     * Counts {@code request} until {@link #removeRequest}. A backlog at a home marks only a token that dominates its command, as a drop's
+     * row does. Other tokens may wait because their home is too slow, so only {@link ContendedTokens#renewMembers} keeps them there.
+     */
     void addRequest(Request request) {
         long[] tokens = request.command.getTokens();
-        boolean isConnected = request.senderHomeToken == Request.NO_HOME_TOKEN && graph.addRequest(request);
+        int maxCount = 0;
+        int secondCount = 0;
+        for (long token : tokens) {
+            int count = requestCountsByToken.addTo(token, 1) + 1;
+            secondCount = Math.max(secondCount, Math.min(maxCount, count));
+            maxCount = Math.max(maxCount, count);
+        }
         for (long token : tokens) {
             examineChain(token, 1);
-            int requestCount = requestCountsByToken.addTo(token, 1) + 1;
-            if ((isLong(token, requestCount) || (isConnected && graph.hasLongChain(token)))
-                    && contendedTokens.isComparable(requestCount, tokens)) {
-                contendedTokens.markToken(token, requestCount);
+            int count = requestCountsByToken.get(token);
+            if (count >= secondCount * ContendedTokens.DOMINANCE_RATIO && isLong(token, count)) {
+                contendedTokens.markToken(token, count);
+            } else {
+                contendedTokens.updateWeight(token, count);
             }
         }
-        if (isConnected && !contendedTokens.containsAny(tokens) && graph.isInLargeComponent(request)) {
-            markAllTokens();
+        if (request.senderHomeToken == Request.NO_HOME_TOKEN) {
+            graph.addRequest(request);
+            if (maxCount > 1) {
+                examineSample(request, maxCount);
+            }
         }
         contendedTokens.linkTokens(tokens);
     }
@@ -91,6 +104,24 @@ public final class ContentionDetector {
             if (requestCountsByToken.addTo(token, -1) == 1) {
                 requestCountsByToken.remove(token);
             }
+        }
+    }
+
+    /** Only a burst forms a group at once. A standing backlog is connected too, although single commands may drain it sooner. */
+    private void examineSample(Request request, int maxCount) {
+        long[] tokens = request.command.getTokens();
+        for (long token : tokens) {
+            int length = graph.getChainLength(token);
+            if (length * ContendedTokens.DOMINANCE_RATIO > maxCount
+                    && (length >= RequestGraph.LONG_CHAIN_LENGTH || isLong(token, length))) {
+                contendedTokens.markToken(token, length);
+            }
+        }
+        if (request.arrivalMicros - graph.getFirstArrivalMicros()
+                        < batcher.settings.limits().longWaitMicros()
+                && !contendedTokens.containsAny(tokens)
+                && graph.isInLargeComponent(request)) {
+            markAllTokens();
         }
     }
 
@@ -137,7 +168,7 @@ public final class ContentionDetector {
     private boolean isLong(long token, int chainLength) {
         return chainLength >= MAX_CHAIN_LENGTH
                 || (chainLength >= MIN_CHAIN_LENGTH
-                        && chainLength * batcher.roundTrips.getRecentRoundTripMicros(batcher.getShards(token))
+                        && chainLength * batcher.roundTrips.getSteadyRoundTripMicros(batcher.getShards(token))
                                 >= batcher.settings.limits().maxChainMicros());
     }
 

@@ -22,24 +22,19 @@ final class RequestGraph {
     private static final int MIN_COMPONENT_SIZE = 16;
 
     /** So many commands of the sample show that a token is contended, and prove nothing about their other tokens. */
-    private static final int LONG_CHAIN_LENGTH = 8;
+    static final int LONG_CHAIN_LENGTH = 8;
 
     private final SequencedSet<Request> requests = new LinkedHashSet<>();
     private final Long2ObjectMap<ArrayDeque<Request>> requestsByToken = new Long2ObjectOpenHashMap<>();
 
-    /** Returns whether {@code request} shares a token with another. */
-    boolean addRequest(Request request) {
+    void addRequest(Request request) {
         if (requests.size() == MAX_REQUEST_COUNT) {
             removeRequest(requests.getFirst());
         }
         requests.add(request);
-        boolean isConnected = false;
         for (long token : request.command.getTokens()) {
-            ArrayDeque<Request> chain = requestsByToken.computeIfAbsent(token, _ -> new ArrayDeque<>(1));
-            isConnected |= !chain.isEmpty();
-            chain.add(request);
+            requestsByToken.computeIfAbsent(token, _ -> new ArrayDeque<>(1)).add(request);
         }
-        return isConnected;
     }
 
     void removeRequest(Request request) {
@@ -54,9 +49,13 @@ final class RequestGraph {
         }
     }
 
-    boolean hasLongChain(long token) {
-        ArrayDeque<Request> chain = requestsByToken.get(token);
-        return chain != null && chain.size() >= LONG_CHAIN_LENGTH;
+    /** {@code token} must be one of a request in the graph. */
+    int getChainLength(long token) {
+        return requestsByToken.get(token).size();
+    }
+
+    long getFirstArrivalMicros() {
+        return requests.getFirst().arrivalMicros;
     }
 
     boolean isInLargeComponent(Request request) {

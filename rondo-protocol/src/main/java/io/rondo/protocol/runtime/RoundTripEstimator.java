@@ -73,6 +73,11 @@ final class RoundTripEstimator {
         return Math.min(meanMicros, Math.max(latestMicros, previousMicros));
     }
 
+    /** The part of the smoothed round trip that does not vary. Unlike the minimum, it follows a rise within a few samples. */
+    long getSteadyMicros() {
+        return Math.max(baseMicros, getRecentMicros() - 2 * deviationMicros);
+    }
+
     boolean hasSampleSince(long micros) {
         return meanMicros > 0 && lastSampleMicros >= micros;
     }

@@ -87,10 +87,10 @@ public final class RoundTrips {
                 > QUEUEING_FACTOR * Math.max(roundTrip.getMinimumMicros(), TYPICAL_SYNC_MICROS);
     }
 
-    /** The smoothed round trip to the nearest other voter of {@code shards}, or 0 if none is measured. */
-    public long getRecentRoundTripMicros(Shards shards) {
+    /** The steady part of the round trip to the nearest other voter of {@code shards}, or 0 if none is measured. */
+    public long getSteadyRoundTripMicros(Shards shards) {
         int nodeId = findLowestRoundTripPeer(shards, 0);
-        return nodeId == 0 ? 0 : peers.getPeer(nodeId).roundTrip.getRecentMicros();
+        return nodeId == 0 ? 0 : peers.getPeer(nodeId).roundTrip.getSteadyMicros();
     }
 
     /** The lowest recent round trip to any other voter of {@code shards}, or 0 if none is measured. */

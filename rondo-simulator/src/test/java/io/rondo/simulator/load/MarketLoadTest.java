@@ -2,7 +2,6 @@ package io.rondo.simulator.load;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.rondo.testing.KnownBug;
 import org.junit.jupiter.api.Test;
 
 /** As many clients as players trade. The machines, the players and the target are a quarter of the real ones, which saves CI time. */
@@ -11,11 +10,8 @@ class MarketLoadTest {
     void rateIsSteadyAndNoTradeFails() {
         LoadSimulation simulation = LoadSimulation.runChecked("market cpu=4 seconds=4 trade:players=750,clients=750");
         assertThat(simulation.summarizeLoad("trade", 0, 4).failureCount()).isZero();
-        KnownBug.expectFailure(
-                "U251",
-                () -> assertThat(simulation.summarizeLoad("trade").successesPerSecond())
-                        .isGreaterThan(Math.max(
-                                2_500,
-                                0.8 * simulation.summarizeLoad("trade", 0, 2).successesPerSecond())));
+        assertThat(simulation.summarizeLoad("trade").successesPerSecond())
+                .isGreaterThan(Math.max(
+                        2_500, 0.8 * simulation.summarizeLoad("trade", 0, 2).successesPerSecond()));
     }
 }

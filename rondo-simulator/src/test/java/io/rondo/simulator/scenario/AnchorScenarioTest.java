@@ -82,7 +82,6 @@ class AnchorScenarioTest {
         scenario.runUntil(outcomes::hasPackets);
         scenario.restart(7);
         outcomes.remove();
-        scenario.runFor(15 * SECOND);
 
         scenario.awaitSuccess(scenario.append(2, TOKEN_A));
         scenario.finish();

@@ -93,9 +93,9 @@ class ForwardingScenarioTest {
     void commandBehindALongChainYieldsToThePreferredCoordinator() {
         Scenario scenario = Scenario.withThreeReplicas(10);
         ContentionScenarioTest.delayPackets(scenario, _ -> true, 110 * MILLISECOND);
-        for (int index = 0; index < 12; index++) {
+        for (int index = 0; index < 40; index++) {
             IntStream.rangeClosed(1, 10).forEach(nodeId -> scenario.append(nodeId, TOKEN_A - nodeId));
-            scenario.runFor(SECOND);
+            scenario.runFor(SECOND / 2);
         }
         List<Operation> writes = new ArrayList<>();
         for (int nodeId = 4; nodeId <= 10; nodeId++) {

@@ -60,7 +60,7 @@ class HomeScenarioTest {
     @Test
     void tradesWithLongChainsShareOneQueueUntilTheLoadFalls() {
         addClients(200, () -> drawTrade(20));
-        runClients(SECOND / 2);
+        runClients(SECOND);
         assertThat(listCoordinators(SECOND / 8)).hasSize(1);
 
         clients.subList(1, clients.size()).clear();
