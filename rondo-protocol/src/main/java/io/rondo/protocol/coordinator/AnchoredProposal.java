@@ -484,7 +484,7 @@ final class AnchoredProposal implements ActiveProposal, AnchoredOrder.Listener {
                 requests,
                 listener,
                 order.isSlow() ? Event.COMMAND_SLOW : Event.COMMAND_FAST,
-                Math.max(0, anchorReadyMicros - lastReadyMicros));
+                Math.max(0, anchorReadyMicros - (medianMicros > 0 ? roundStartMicros + medianMicros : lastReadyMicros)));
         coordinator.replace(id, proposal);
         proposal.start();
     }

@@ -69,8 +69,8 @@ final class CommandQueue implements ProposalListener {
     /** The token that all commands of a contended group's last batch have, as the purchases of a drop do. */
     private OptionalLong sharedToken = OptionalLong.empty();
 
-    /** Whether most waiting commands have proved to share other tokens with the transactions in flight. */
-    private boolean isPipelineBlocked;
+    /** The waiting commands that the last batch has left out, which a further one would leave out too until a transaction finishes. */
+    private int excludedCount;
 
     /** A batch without an anchor fails as a whole, also if it is too large for slow nodes. Its retry must not fail in the same way. */
     private int maxBatchSize = Integer.MAX_VALUE;
@@ -166,7 +166,7 @@ final class CommandQueue implements ProposalListener {
                     : Math.max(Limits.MIN_AMORTIZED_COMMANDS, batch.size() / 2);
         }
         hasExecutedLast = isExecuted;
-        isPipelineBlocked = false;
+        excludedCount = 0;
         pipelineDepth = isExecuted ? pipelineDepth : MAX_IN_FLIGHT;
         inFlight.removeIf(proposed -> proposed.batch() == batch);
         scheduleFlush();
@@ -241,19 +241,15 @@ final class CommandQueue implements ProposalListener {
             return true;
         }
         boolean hasRoom =
-                isPipelined() ? inFlight.size() < pipelineDepth : inFlight.size() < MAX_IN_FLIGHT && !isWaitLong();
+                sharedToken.isPresent() ? inFlight.size() < pipelineDepth : inFlight.size() < MAX_IN_FLIGHT && !isWaitLong();
         return hasRoom && isWorthSecondTransaction();
-    }
-
-    private boolean isPipelined() {
-        return sharedToken.isPresent() && !isPipelineBlocked;
     }
 
     /** The tokens whose commands stay out of the next batch. In a pipeline, its rows would wait for an earlier outcome at other replicas. */
     private LongSet collectExcludedTokens() {
         if (!hasCapacity()) {
             return collectTokensInFlight();
-        } else if (inFlight.isEmpty() || !isPipelined()) {
+        } else if (inFlight.isEmpty() || sharedToken.isEmpty()) {
             return LongSets.emptySet();
         }
         LongSet tokens = collectTokensInFlight();
@@ -264,7 +260,7 @@ final class CommandQueue implements ProposalListener {
     /** Transactions that conflict cost about twice as much, so a saturated cluster is faster with fewer and larger ones. */
     private boolean isWorthSecondTransaction() {
         if (kind != Kind.SINGLE_TOKEN) {
-            return waiting.size() >= MIN_PIPELINED_COMMANDS;
+            return waiting.size() - excludedCount >= MIN_PIPELINED_COMMANDS;
         }
         if (sharedChainCountdown > 0 && inFlight.getFirst().batch().size() >= Limits.MIN_AMORTIZED_COMMANDS) {
             // The links of the other coordinators cover the next commit, and a further link would delay every read.
@@ -330,8 +326,8 @@ final class CommandQueue implements ProposalListener {
                 batch.add(request, anchorToken);
             }
         }
-        isPipelineBlocked |= excluded.size() > batch.getRequests().size();
         waiting.addAll(excluded);
+        excludedCount = excluded.size() < batcher.settings.maxBatchCommands() ? excluded.size() : waiting.size();
         return batch;
     }
 

@@ -62,7 +62,7 @@ final class OutcomeProposal implements ActiveProposal {
     /**
      * @param batch identifies the transaction to {@code listener}
      * @param requests those of {@code batch} that {@code outcome} includes
-     * @param waitMicros how long the rows of the other tokens have waited for those of the anchor
+     * @param waitMicros how long the rows of the median token have waited for those of the anchor
      */
     OutcomeProposal(
             Coordinator coordinator,
