@@ -37,9 +37,6 @@ import java.util.stream.IntStream;
  * Tokens are identified by their index in the definition. See journal/batch-omission.md.
  */
 final class AnchoredProposal implements ActiveProposal, AnchoredOrder.Listener {
-    /** The limit doubles with each omission of a command, up to this or to {@code Limits.minStallMicros}. */
-    private static final int MAX_TIMEOUTS_BEFORE_OMISSION = 8;
-
     private enum Phase {
         PREPARING,
         /** The included commands are chosen. Those that read on demand or have large rows take further round trips. */
@@ -58,9 +55,7 @@ final class AnchoredProposal implements ActiveProposal, AnchoredOrder.Listener {
     private final AnchoredOrder order;
     private final BatchInput input;
     private final Retransmitter.Retry retry;
-
-    /** For each token, the highest {@link Request#omissionCount} of its commands. */
-    private final int[] omissionCounts;
+    private final OmissionPolicy policy;
 
     /** The tokens for which the execution still waits. */
     private final BitSet awaitedIndexes = new BitSet();
@@ -83,19 +78,6 @@ final class AnchoredProposal implements ActiveProposal, AnchoredOrder.Listener {
     private Phase phase = Phase.PREPARING;
     private Scheduler.Timer omissionTimer = Scheduler.Timer.NONE;
     private long deadlineMicros;
-    private long roundStartMicros;
-
-    /** The time that the first majority of votes on the anchor has taken. */
-    private long anchorVoteMicros;
-
-    private long anchorReadyMicros = Long.MAX_VALUE;
-
-    /** The last time at which another token than the anchor became ready, or 0. */
-    private long lastReadyMicros;
-
-    /** The time in which half of those tokens have become ready, or 0. */
-    private long medianMicros;
-
     private boolean isAnchorOrdered;
     private boolean needsSlowPath;
     private boolean isAdvanceScheduled;
@@ -119,19 +101,11 @@ final class AnchoredProposal implements ActiveProposal, AnchoredOrder.Listener {
         this.input = new BatchInput(coordinator.executor, id, program);
         this.retry = coordinator.retransmitter.createRetry(this::onTimeout);
         this.deadlineMicros = ResultDelivery.getEarliestTimeoutMicros(batch);
-        this.omissionCounts = new int[shards.length];
-        for (Request request : batch) {
-            if (request.omissionCount > 0) {
-                for (long token : request.command.getTokens()) {
-                    int index = definition.indexOf(token);
-                    omissionCounts[index] = Math.max(omissionCounts[index], request.omissionCount);
-                }
-            }
-        }
+        this.policy = new OmissionPolicy(coordinator, definition, shards, batch);
     }
 
     void start() {
-        roundStartMicros = coordinator.scheduler.getNowMicros();
+        policy.startRound();
         awaitedIndexes.set(0, shards.length);
         order.start();
         input.start();
@@ -225,10 +199,9 @@ final class AnchoredProposal implements ActiveProposal, AnchoredOrder.Listener {
         scheduleAdvance();
     }
 
-    /** The slow path costs the whole batch a round trip, so a command first gets another attempt at a new timestamp. */
     @Override
     public void onOutvoted(int index) {
-        needsSlowPath |= isEntitledToSlowPath(index);
+        needsSlowPath |= policy.allowsSlowPath(index);
         awaitedIndexes.clear(index);
         scheduleAdvance();
     }
@@ -239,18 +212,12 @@ final class AnchoredProposal implements ActiveProposal, AnchoredOrder.Listener {
         scheduleAdvance();
     }
 
-    private boolean isEntitledToSlowPath(int index) {
-        return index == anchorIndex || omissionCounts[index] > 0;
-    }
-
     private void markReady(int index) {
         if (!omittedIndexes.get(index) && !readyIndexes.get(index)) {
             readyIndexes.set(index);
             awaitedIndexes.clear(index);
-            if (index == anchorIndex) {
-                anchorReadyMicros = coordinator.scheduler.getNowMicros();
-            } else {
-                lastReadyMicros = coordinator.scheduler.getNowMicros();
+            if (policy.recordReadyToken(index)) {
+                omissionTimer.cancel();
             }
             scheduleAdvance();
         }
@@ -280,16 +247,18 @@ final class AnchoredProposal implements ActiveProposal, AnchoredOrder.Listener {
         if (phase != Phase.PREPARING) {
             return;
         }
-        measureReplies();
         if (omittedIndexes.get(anchorIndex) || omittedIndexes.cardinality() == shards.length - 1) {
             abandon();
             return;
         }
-        boolean mayStartSlowPath = needsSlowPath && order.hasVoteMajority(anchorIndex);
-        if ((mayStartSlowPath || readyIndexes.get(anchorIndex)) && !omissionTimer.isScheduled()) {
+        boolean hasAnchorVotes = order.hasVoteMajority(anchorIndex);
+        if (hasAnchorVotes) {
+            policy.recordAnchorVotes();
+        }
+        if (((needsSlowPath && hasAnchorVotes) || readyIndexes.get(anchorIndex)) && !omissionTimer.isScheduled()) {
             stopAwaitingLateTokens();
         }
-        if (needsSlowPath && order.hasVoteMajority(anchorIndex) && !isAwaitingVotes()) {
+        if (needsSlowPath && hasAnchorVotes && !isAwaitingVotes()) {
             startSlowPath();
         } else if (!needsSlowPath && readyIndexes.get(anchorIndex) && awaitedIndexes.isEmpty()) {
             execute();
@@ -300,27 +269,15 @@ final class AnchoredProposal implements ActiveProposal, AnchoredOrder.Listener {
         input.sendRequests();
     }
 
-    private void measureReplies() {
-        if (anchorVoteMicros == 0 && order.hasVoteMajority(anchorIndex)) {
-            anchorVoteMicros = coordinator.scheduler.getNowMicros() - roundStartMicros;
-        }
-        int readyCount = readyIndexes.cardinality() - (readyIndexes.get(anchorIndex) ? 1 : 0);
-        if (medianMicros == 0 && 2 * readyCount >= shards.length - 1) {
-            medianMicros = Math.max(1, lastReadyMicros - roundStartMicros);
-            omissionTimer.cancel();
-        }
-    }
-
     private boolean isAwaitingVotes() {
         return !awaitedIndexes.stream().allMatch(order::hasVoteMajority);
     }
 
     /** A late token is still included if it becomes ready before the others. */
     private void stopAwaitingLateTokens() {
-        long nowMicros = coordinator.scheduler.getNowMicros();
         long delayMicros = Long.MAX_VALUE;
         for (int index = awaitedIndexes.nextSetBit(0); index >= 0; index = awaitedIndexes.nextSetBit(index + 1)) {
-            long remainingMicros = index == anchorIndex ? Long.MAX_VALUE : getOmissionMicros(index) - nowMicros;
+            long remainingMicros = index == anchorIndex ? Long.MAX_VALUE : policy.getRemainingMicros(index);
             if (remainingMicros > 0) {
                 delayMicros = Math.min(delayMicros, remainingMicros);
             } else {
@@ -334,28 +291,9 @@ final class AnchoredProposal implements ActiveProposal, AnchoredOrder.Listener {
         }
     }
 
-    /**
-     * The time from which a token is late. In a first attempt, that is when it has taken half as long again as the median token. Otherwise
-     * its limit follows its own replicas, and while most tokens are missing, they may have waited for the anchor's predecessor.
-     */
-    private long getOmissionMicros(int index) {
-        if (medianMicros > 0 && omissionCounts[index] == 0) {
-            return roundStartMicros + medianMicros + medianMicros / 2 + coordinator.roundTrips.getVoteMarginMicros();
-        }
-        long timeoutMicros = Math.max(coordinator.roundTrips.getTimeoutMicros(shards[index]), anchorVoteMicros);
-        long limitMicros = Math.min(
-                timeoutMicros << Math.clamp(omissionCounts[index] - 1, 0, Short.SIZE),
-                Math.max(
-                        MAX_TIMEOUTS_BEFORE_OMISSION * timeoutMicros,
-                        coordinator.settings.limits().minStallMicros()));
-        return Math.max(
-                roundStartMicros + limitMicros,
-                needsSlowPath || medianMicros > 0 ? 0 : anchorReadyMicros + timeoutMicros);
-    }
-
     /** The missing vote would decide between the paths, and is late. */
     private void requestSlowPathIfOutvoted(int index) {
-        needsSlowPath |= isEntitledToSlowPath(index) && order.lacksOnlyYesVotes(index);
+        needsSlowPath |= policy.allowsSlowPath(index) && order.lacksOnlyYesVotes(index);
     }
 
     private void startSlowPath() {
@@ -365,11 +303,8 @@ final class AnchoredProposal implements ActiveProposal, AnchoredOrder.Listener {
             }
         }
         needsSlowPath = false;
-        roundStartMicros = coordinator.scheduler.getNowMicros();
         isAnchorOrdered = false;
-        lastReadyMicros = 0;
-        medianMicros = 0;
-        anchorReadyMicros = Long.MAX_VALUE;
+        policy.startRound();
         omissionTimer.cancel();
         readyIndexes.clear();
         awaitedIndexes.set(0, shards.length);
@@ -484,7 +419,7 @@ final class AnchoredProposal implements ActiveProposal, AnchoredOrder.Listener {
                 requests,
                 listener,
                 order.isSlow() ? Event.COMMAND_SLOW : Event.COMMAND_FAST,
-                Math.max(0, anchorReadyMicros - (medianMicros > 0 ? roundStartMicros + medianMicros : lastReadyMicros)));
+                policy.getAnchorWaitMicros());
         coordinator.replace(id, proposal);
         proposal.start();
     }
@@ -547,7 +482,7 @@ final class AnchoredProposal implements ActiveProposal, AnchoredOrder.Listener {
                 || (phase == Phase.EXECUTING && !coordinator.executor.isExecuting(id))) {
             return true;
         }
-        return coordinator.scheduler.getNowMicros() - roundStartMicros >= coordinator.getMinSilenceMicros()
+        return policy.getElapsedMicros() >= coordinator.getMinSilenceMicros()
                 && !(order.hasLiveMajority(anchorIndex)
                         && (phase == Phase.PREPARING
                                 || IntStream.range(0, shards.length)

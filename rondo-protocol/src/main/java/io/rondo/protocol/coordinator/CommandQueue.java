@@ -240,8 +240,9 @@ final class CommandQueue implements ProposalListener {
         if (inFlight.isEmpty()) {
             return true;
         }
-        boolean hasRoom =
-                sharedToken.isPresent() ? inFlight.size() < pipelineDepth : inFlight.size() < MAX_IN_FLIGHT && !isWaitLong();
+        boolean hasRoom = sharedToken.isPresent()
+                ? inFlight.size() < pipelineDepth
+                : inFlight.size() < MAX_IN_FLIGHT && !isWaitLong();
         return hasRoom && isWorthSecondTransaction();
     }
 

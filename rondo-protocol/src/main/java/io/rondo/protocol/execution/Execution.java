@@ -148,9 +148,7 @@ final class Execution {
                 triedMasks[index] = shards[index].getBit(nodeId);
             }
         }
-        if (tokens.length > 1
-                && program.getCommands().size() > 1
-                && executor.ring.getFeatureLevel().supportsRelease07()) {
+        if (tokens.length > 1 && program.getCommands().size() > 1) {
             requestEarlyRows(readerNodeIds);
             return new long[0];
         }
