@@ -11,10 +11,12 @@ import io.rondo.protocol.runtime.Address;
 import io.rondo.protocol.runtime.Identity;
 import io.rondo.protocol.runtime.Outbox;
 import io.rondo.protocol.runtime.Scheduler;
+import io.rondo.protocol.state.RangeState;
 import io.rondo.protocol.state.ReplicaState;
 import io.rondo.protocol.state.TokenState;
 import io.rondo.protocol.txn.Ballot;
 import io.rondo.protocol.txn.Dependencies;
+import io.rondo.protocol.txn.Timestamp;
 import io.rondo.protocol.txn.TxnId;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -94,9 +96,16 @@ public final class InputSource {
                 });
     }
 
+    /** The frontier includes this replica's completeness, because a voter may report a watermark that has yet to arrive here. */
     private Dependencies getOwnDependencies(ReadInputs request, long token) {
+        RangeState range = state.findRangeOfToken(token);
         TokenState tokenState = state.findToken(token);
-        return tokenState == null ? Dependencies.NONE : tokenState.getDependencies(request.id(), request.micros());
+        Dependencies complete = range == null
+                ? Dependencies.NONE
+                : new Dependencies(Timestamp.createBound(range.getCompleteMicros(token)), List.of());
+        return tokenState == null
+                ? complete
+                : complete.merge(tokenState.getDependencies(request.id(), request.micros()));
     }
 
     private void addInput(TxnId id, Inputs.TokenInput input) {
