@@ -78,6 +78,10 @@ final class AnchoredProposal implements ActiveProposal, AnchoredOrder.Listener {
     private Phase phase = Phase.PREPARING;
     private Scheduler.Timer omissionTimer = Scheduler.Timer.NONE;
     private long deadlineMicros;
+
+    /** When the transaction ends, unless the majority that it lacks responds again. */
+    private long abandonMicros = Long.MAX_VALUE;
+
     private boolean isAnchorOrdered;
     private boolean needsSlowPath;
     private boolean isAdvanceScheduled;
@@ -117,8 +121,6 @@ final class AnchoredProposal implements ActiveProposal, AnchoredOrder.Listener {
         int index = definition.indexOf(token);
         if (index < 0 || omittedIndexes.get(index)) {
             return ProposalStatus.ENDED;
-        } else if (!order.hasLiveMajority(anchorIndex)) {
-            return ProposalStatus.BLOCKED;
         }
         return announcedOrders.get(index) ? ProposalStatus.ANNOUNCED : ProposalStatus.WORKING;
     }
@@ -482,16 +484,22 @@ final class AnchoredProposal implements ActiveProposal, AnchoredOrder.Listener {
                 || (phase == Phase.EXECUTING && !coordinator.executor.isExecuting(id))) {
             return true;
         }
-        return policy.getElapsedMicros() >= coordinator.getMinSilenceMicros()
-                && !(order.hasLiveMajority(anchorIndex)
-                        && (phase == Phase.PREPARING
-                                || IntStream.range(0, shards.length)
-                                        .allMatch(index -> omittedIndexes.get(index) || order.hasLiveMajority(index))));
+        boolean hasMajorities = order.hasLiveMajority(anchorIndex)
+                && (phase == Phase.PREPARING
+                        || IntStream.range(0, shards.length)
+                                .allMatch(index -> omittedIndexes.get(index) || order.hasLiveMajority(index)));
+        long nowMicros = coordinator.scheduler.getNowMicros();
+        // A short silence is usually a busy machine, and a batch would be the same after its retry.
+        abandonMicros = hasMajorities
+                ? Long.MAX_VALUE
+                : Math.min(
+                        abandonMicros, nowMicros + coordinator.settings.limits().minStallMicros());
+        return nowMicros >= abandonMicros;
     }
 
     private void scheduleTimeout() {
         retry.schedule(
                 coordinator.roundTrips.getTimeoutMicros(shards[anchorIndex]),
-                deadlineMicros - coordinator.scheduler.getNowMicros());
+                Math.min(deadlineMicros, abandonMicros) - coordinator.scheduler.getNowMicros());
     }
 }

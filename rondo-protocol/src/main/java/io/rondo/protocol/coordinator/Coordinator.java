@@ -45,8 +45,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Proposes transactions, and passes each message about one to its {@link ActiveProposal}. */
 public final class Coordinator {
-    private static final int MIN_TIMEOUTS_BEFORE_ABANDONING = 3;
-
     final Identity self;
     final Settings settings;
     final Ring ring;
@@ -179,11 +177,6 @@ public final class Coordinator {
         Proposal proposal = new Proposal(this, definition, batch, listener);
         proposals.put(id, proposal);
         proposal.start(program);
-    }
-
-    /** A shorter silence is usually a queue at the peers, which invalidations and retries would lengthen. */
-    long getMinSilenceMicros() {
-        return MIN_TIMEOUTS_BEFORE_ABANDONING * settings.minRetryMicros();
     }
 
     void replace(TxnId id, ActiveProposal proposal) {

@@ -51,7 +51,7 @@ final class OmissionPolicy {
         medianReadyMicros = 0;
     }
 
-    long getElapsedMicros() {
+    private long getElapsedMicros() {
         return Math.max(1, coordinator.scheduler.getNowMicros() - roundStartMicros);
     }
 

@@ -30,6 +30,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One attempt to commit a batch without an anchor, from {@link PreAccept} until the clients can be answered. */
 final class Proposal implements ActiveProposal {
+    private static final int MIN_TIMEOUTS_BEFORE_ABANDONING = 3;
+
     private final Coordinator coordinator;
     private final Definition definition;
     private final TxnId id;
@@ -389,9 +391,11 @@ final class Proposal implements ActiveProposal {
         return phase != ProposalPhase.DECIDED && phase != ProposalPhase.FINISHED;
     }
 
+    /** A short silence is usually a queue at the peers, which invalidations and retries would lengthen. */
     private boolean blocksLiveToken() {
         return shards.length > 1
-                && coordinator.scheduler.getNowMicros() - startMicros >= coordinator.getMinSilenceMicros()
+                && coordinator.scheduler.getNowMicros() - startMicros
+                        >= MIN_TIMEOUTS_BEFORE_ABANDONING * coordinator.settings.minRetryMicros()
                 && !votes.holdsOnEveryToken(index -> !hasLiveMajority(index));
     }
 

@@ -183,6 +183,18 @@ class OmissionScenarioTest {
     }
 
     @Test
+    void shortSilenceOfTheAnchorDiscardsNoBatch() {
+        Interception replies = scenario.block(sentBy(2, 3).and(sentTo(1)));
+        List<Operation> purchases = submitPurchases(TOKEN_B);
+        scenario.runFor(100 * MILLISECOND);
+        replies.release();
+        purchases.forEach(scenario::awaitSuccess);
+
+        assertThat(scenario.getEventCount(Event.COMMAND_RETRIED)).isZero();
+        scenario.finish();
+    }
+
+    @Test
     void batchSendsEachNodeOnlyItsOwnTokensInOneRead() {
         Interception reads = scenario.observe(ofType(ReadInputs.class));
         Interception messages = scenario.observe(sentTo(4, 5, 6).and(ofType(Message.ForTransaction.class)));
