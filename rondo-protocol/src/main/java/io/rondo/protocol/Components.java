@@ -168,7 +168,8 @@ final class Components {
                 self, settings, scheduler, failureDetector, healthReports, outbox, rowStore, journal);
         responseQueries = new ResponseQueries(host.incarnation(), ring, scheduler, failureDetector, roundTrips, outbox);
         relay = new DecisionRelay(self, ring, healthReports, failureDetector, outbox, observer);
-        Retransmitter retransmitter = new Retransmitter(settings, scheduler, flowControl, outbox, observer);
+        Retransmitter retransmitter =
+                new Retransmitter(settings, scheduler, failureDetector, flowControl, outbox, observer);
         StreamingBudget streamingBudget = host.streamingBudget();
 
         state = new ReplicaState(self, settings, ring, scheduler, outbox, observer, clock, journal, rowStore);

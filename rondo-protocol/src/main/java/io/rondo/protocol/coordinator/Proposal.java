@@ -51,6 +51,10 @@ final class Proposal implements ActiveProposal {
     private boolean hasSeenNoRecord;
     private boolean hasSeenStaleSchema;
     private boolean isChoiceScheduled;
+
+    /** How long the votes of a majority took, or 0 before they have arrived. */
+    private long majorityMicros;
+
     private boolean isCommitAnnounced;
     private boolean isReadBlocked;
 
@@ -232,9 +236,7 @@ final class Proposal implements ActiveProposal {
         if (txn != null && mayUseQuorumPath && votes.hasFastQuorum()) {
             commitThroughJournal(txn);
         } else if (votes.hasMajorityOnEveryToken()) {
-            if (retry.getTimeoutCount() > 0
-                    || !votes.holdsOnEveryToken(
-                            index -> votes.isFastPathPossible(index, getPromptMask(index), mayUseQuorumPath))) {
+            if (!shouldAwaitFastPath(mayUseQuorumPath)) {
                 sendAccept(ProposalPhase.ACCEPTING, votes.getHighestMicros());
             }
         } else if (shouldAbandon()) {
@@ -285,6 +287,20 @@ final class Proposal implements ActiveProposal {
                 decide(commit, Event.COMMIT_QUORUM);
             }
         });
+    }
+
+    /** If even the majority has exceeded a timeout, the other votes are probably queued too, and the slow path would take as long again. */
+    private boolean shouldAwaitFastPath(boolean mayUseQuorumPath) {
+        long elapsedMicros = coordinator.scheduler.getNowMicros() - startMicros;
+        boolean hasTimedOut = retry.getTimeoutCount() > 0;
+        majorityMicros = majorityMicros == 0 ? elapsedMicros : majorityMicros;
+        return (!hasTimedOut || elapsedMicros < 2 * majorityMicros)
+                && votes.holdsOnEveryToken(index -> votes.isFastPathPossible(
+                        index,
+                        hasTimedOut
+                                ? coordinator.failureDetector.getResponsiveMask(shards[index], 2 * majorityMicros)
+                                : getPromptMask(index),
+                        mayUseQuorumPath));
     }
 
     private void sendAccept(ProposalPhase nextPhase, long micros) {

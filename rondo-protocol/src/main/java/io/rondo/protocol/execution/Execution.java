@@ -468,8 +468,10 @@ final class Execution {
         }
         retry.schedule(
                 isCoordinator
-                        ? executor.roundTrips.getTimeoutMicros(
-                                executor.ring.getShards(program.getTokens(), id.getEpoch()))
+                        ? Math.max(
+                                executor.failureDetector.getExplainedSilenceMicros(),
+                                executor.roundTrips.getTimeoutMicros(
+                                        executor.ring.getShards(program.getTokens(), id.getEpoch())))
                         : executor.settings.requestTimeoutMicros());
     }
 
@@ -538,6 +540,10 @@ final class Execution {
                 && inputs[index] == null
                 && (!isReadable || (isRepeated && !rowSource.isAdvancing(token)))) {
             Shards shards = executor.ring.getShards(executor.ring.getRange(token));
+            if (isRepeated) {
+                // Rows may wait for dependencies, so only pings show whether the range still has a majority.
+                shards.voters().stream().forEach(executor.failureDetector::probeNode);
+            }
             if (executor.selectReader(token, shards, triedMasks[index]) == 0) {
                 triedMasks[index] = 0;
             }

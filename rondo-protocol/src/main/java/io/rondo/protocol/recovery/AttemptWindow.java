@@ -7,32 +7,20 @@ import java.util.TreeSet;
 import java.util.function.LongSupplier;
 
 /**
- * Limits the attempts in flight, so that the requests for a backlog cannot crowd out their own answers. An attempt
- * occupies the window until it succeeds or times out. Timeouts follow the peers' queueing delay, and a long one fills more
- * of the window, so queues shrink when they grow. Tasks with fewer failures go first, which keeps those on an unavailable range from starving the rest.
+ * Limits the attempts in flight, so that the requests for a backlog cannot crowd out their own answers. An attempt occupies the window
+ * until it succeeds or times out. Tasks with fewer failures go first, which keeps those on an unavailable range from starving the rest.
  */
 final class AttemptWindow {
     private static final int CAPACITY = 64;
-    private static final int MAX_WEIGHT = 16;
-
-    /** No barrier passes a backlog, so memory grows until it ends. This part of it is attempted however slow the peers are. */
-    private static final int BACKLOG_DIVISOR = 16;
-
-    /** A quarter of the requests that clients may have in flight. */
-    private static final int MAX_ACTIVE_COUNT = 256;
 
     private final Scheduler scheduler;
     private final NavigableSet<Task> queue = new TreeSet<>(Comparator.<Task>comparingInt(task -> task.failureCount)
             .thenComparingLong(task -> task.micros)
             .thenComparingLong(task -> task.sequence));
-    private final long microsPerWeight;
     private long taskCount;
-    private int activeWeight;
     private int activeCount;
 
-    /** An attempt weighs 1 for each {@code microsPerWeight} of its timeout. */
-    AttemptWindow(Scheduler scheduler, long microsPerWeight) {
-        this.microsPerWeight = microsPerWeight;
+    AttemptWindow(Scheduler scheduler) {
         this.scheduler = scheduler;
     }
 
@@ -45,9 +33,7 @@ final class AttemptWindow {
     }
 
     private void startAttempts() {
-        while (!queue.isEmpty()
-                && (activeWeight < CAPACITY
-                        || activeCount < Math.min(MAX_ACTIVE_COUNT, queue.size() / BACKLOG_DIVISOR))) {
+        while (!queue.isEmpty() && activeCount < CAPACITY) {
             queue.removeFirst().start();
         }
     }
@@ -59,7 +45,7 @@ final class AttemptWindow {
         private final LongSupplier attempt;
         private Scheduler.Timer timeout = Scheduler.Timer.NONE;
         private int failureCount;
-        private int weight;
+
         private boolean isQueued;
         private boolean isActive;
 
@@ -102,8 +88,6 @@ final class AttemptWindow {
 
             long timeoutMicros = attempt.getAsLong();
             if (isActive) {
-                weight = Math.clamp(timeoutMicros / microsPerWeight, 1, MAX_WEIGHT);
-                activeWeight += weight;
                 timeout = scheduler.schedule(timeoutMicros, () -> {
                     failureCount++;
                     leaveWindow();
@@ -115,8 +99,7 @@ final class AttemptWindow {
             if (isActive) {
                 isActive = false;
                 activeCount--;
-                activeWeight -= weight;
-                weight = 0;
+
                 timeout.cancel();
                 scheduler.defer(AttemptWindow.this::startAttempts);
             }

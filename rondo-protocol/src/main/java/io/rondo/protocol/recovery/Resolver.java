@@ -152,7 +152,7 @@ public final class Resolver {
 
         this.replicator = replicator;
         this.executor = executor;
-        this.window = new AttemptWindow(scheduler, 4 * settings.minRetryMicros());
+        this.window = new AttemptWindow(scheduler);
     }
 
     public void resolveTransaction(TxnId id, long token) {
@@ -359,15 +359,16 @@ public final class Resolver {
         if (!isDue(resolution)) {
             return;
         }
+        if (scheduler.getNowMicros() >= resolution.nextFetchMicros) {
+            resolution.inquiry.sendQuery();
+        }
         List<TxnRef> blockers = Chains.findBlockers(state, resolution.id, resolution.token);
         if (!blockers.isEmpty()) {
             postponeFetch(resolution, resolution.fetchCount++);
             scheduler.defer(() -> blockers.forEach(ref -> resolveTransaction(ref.id(), ref.token())));
             return;
         }
-        if (scheduler.getNowMicros() >= resolution.nextFetchMicros) {
-            resolution.inquiry.sendQuery();
-        }
+
         if (resolution.needsFetch()) {
             resolution.task.request();
         } else {

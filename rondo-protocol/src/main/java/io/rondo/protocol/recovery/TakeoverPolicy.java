@@ -69,7 +69,7 @@ public final class TakeoverPolicy {
         return new Inquiry(id, token);
     }
 
-    /** Whether no query is needed: the proposal has expired, or its node has restarted, or is more silent or slow than queues explain. */
+    /** Whether no query is needed: the proposal has expired, or its node has restarted, or is more silent than queues explain, or is the only slow one. */
     boolean isCoordinatorLost(TxnId id, long token) {
         int nodeId = id.getNodeId();
         long toleratedMicros = getToleratedDelayMicros(id, token);
@@ -79,7 +79,8 @@ public final class TakeoverPolicy {
                 || (failureDetector.isSilentBeyondQueueDelay(nodeId, toleratedMicros)
                         && !failureDetector.isRelayed(nodeId))
                 || (roundTrips.isLagging(nodeId, getShards(token))
-                        && roundTrips.getExpectedMicros(nodeId) > toleratedMicros);
+                        && roundTrips.getExpectedMicros(nodeId) > toleratedMicros
+                        && !failureDetector.isClusterSaturated());
     }
 
     /** A batch over several tokens delays its own coordinator, and its takeover discards or repeats the work of many commands. */
@@ -159,7 +160,7 @@ public final class TakeoverPolicy {
 
         /** Whether other replicas may know more of the transaction than this one will hear from its coordinator. */
         boolean needsFetch() {
-            return (isReported ? !isConfirmed : state.findTxn(id, token) == null)
+            return (isReported && !isConfirmed && !isBlocked())
                     || !ring.getFeatureLevel().supportsRelease08()
                     || failureDetector.isRelayed(id.getNodeId())
                     || isTakeoverDue();

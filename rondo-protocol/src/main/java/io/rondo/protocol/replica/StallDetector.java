@@ -22,7 +22,6 @@ import org.jspecify.annotations.Nullable;
  * journal/watermark-exceptions.md.
  */
 public final class StallDetector {
-    private static final int STALL_IN_TIMEOUTS = 4;
 
     private final Settings settings;
     private final Ring ring;
@@ -72,11 +71,7 @@ public final class StallDetector {
      * The batches of a drop need only their anchor, so they stall neither that token nor each other.
      */
     boolean isStalled(TokenState token, @Nullable Definition successor) {
-        long stallMicros = scheduler.getNowMicros() - token.getLastAdvanceMicros();
-        return stallMicros >= settings.limits().minStallMicros()
-                && token.getRange().isCurrent()
-                && stallMicros >= STALL_IN_TIMEOUTS * getTimeoutMicros(token)
-                && hasStuckForeignTxn(token, successor);
+        return isOverdue(token) && token.getRange().isCurrent() && hasStuckForeignTxn(token, successor);
     }
 
     /** Whether {@code token} is stalled, and {@code read} waits for a transaction that the replicas of {@code token} cannot decide alone. */
@@ -99,6 +94,12 @@ public final class StallDetector {
                         definition.hasAnchor()
                                 ? new long[] {definition.getAnchorToken(), token.getToken()}
                                 : definition.tokens());
+    }
+
+    /** Whether {@code token} has applied nothing for longer than the recovery from a failed coordinator takes. */
+    boolean isOverdue(TokenState token) {
+        return scheduler.getNowMicros() - token.getLastAdvanceMicros()
+                >= settings.limits().minStallMicros();
     }
 
     /** Whether {@code token} has applied nothing for one timeout. */

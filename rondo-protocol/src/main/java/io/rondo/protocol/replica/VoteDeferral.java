@@ -105,7 +105,7 @@ public final class VoteDeferral {
         return waits.getVerdict(id, token) == DependencyWaits.Verdict.PROGRESSING;
     }
 
-    /** A transaction that {@code definition} would wait for, that has a shard which {@code definition} lacks, and that may be stuck. */
+    /** A transaction that {@code definition} would wait for, and that may be stuck on a further shard or behind another transaction. */
     private @Nullable TokenEntry findForeignPredecessor(Definition definition) {
         Timestamp timestamp = createWaitBound(definition);
         List<TxnId> examinedIds = new ArrayList<>(0);
@@ -121,8 +121,9 @@ public final class VoteDeferral {
                         && other.id().micros() < timestamp.micros()
                         && !examinedIds.contains(other.id())
                         && state.isBlocking(tokenState.getRange(), token, other.id(), timestamp)) {
-                    if (!collectShards(definition).containsAll(collectShards(other))
-                            && !isProgressing(other.id(), token)) {
+                    boolean mayBeStuck = !collectShards(definition).containsAll(collectShards(other))
+                            || (other.tokens().length > 1 && stalls.isOverdue(tokenState));
+                    if (mayBeStuck && !isProgressing(other.id(), token)) {
                         return entry;
                     }
                     examinedIds.add(other.id());

@@ -153,7 +153,7 @@ public final class FailureDetector {
     }
 
     /** In a saturated cluster, a silent majority is probably queueing. Abandoning its transactions would lengthen those queues. */
-    int getResponsiveMask(Shards shards, long minSilenceMicros) {
+    public int getResponsiveMask(Shards shards, long minSilenceMicros) {
         int mask = getMaskWithin(shards, minSilenceMicros);
         return shards.hasMajority(mask)
                 ? mask

@@ -19,14 +19,21 @@ public final class Retransmitter {
     private static final int MAX_DOUBLING_COUNT = 10;
 
     private final Scheduler scheduler;
+    private final FailureDetector failureDetector;
     private final FlowControl flowControl;
     private final Outbox outbox;
     private final Observer observer;
     private final long maxDelayMicros;
 
     public Retransmitter(
-            Settings settings, Scheduler scheduler, FlowControl flowControl, Outbox outbox, Observer observer) {
+            Settings settings,
+            Scheduler scheduler,
+            FailureDetector failureDetector,
+            FlowControl flowControl,
+            Outbox outbox,
+            Observer observer) {
         this.scheduler = scheduler;
+        this.failureDetector = failureDetector;
         this.flowControl = flowControl;
         this.outbox = outbox;
         this.observer = observer;
@@ -113,6 +120,10 @@ public final class Retransmitter {
             if (!flowControl.hasProcessed(nodeId, lastSentMicros)) {
                 observer.countEvent(Event.RETRANSMISSION_DEFERRED);
                 flowControl.requestAcknowledgement(nodeId, lastSentMicros);
+                return false;
+            }
+            // A ping passes only one event loop of the peer, and the request may be queued at another.
+            if (scheduler.getNowMicros() - lastSentMicros < failureDetector.getExplainedSilenceMicros(nodeId)) {
                 return false;
             }
             observer.countEvent(Event.RETRANSMISSION_SENT);
