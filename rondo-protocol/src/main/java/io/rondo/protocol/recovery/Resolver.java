@@ -209,14 +209,7 @@ public final class Resolver {
 
     DependencyWaits.Verdict getVerdict(TxnId id, long token) {
         Resolution resolution = findResolution(id, token);
-        if (resolution == null) {
-            return takeover.isCoordinatorLost(id, token)
-                    ? DependencyWaits.Verdict.STUCK
-                    : DependencyWaits.Verdict.UNKNOWN;
-        } else if (resolution.inquiry.isBlocked() || resolution.inquiry.isTakeoverDue()) {
-            return DependencyWaits.Verdict.STUCK;
-        }
-        return resolution.inquiry.isConfirmed() ? DependencyWaits.Verdict.PROGRESSING : DependencyWaits.Verdict.UNKNOWN;
+        return resolution == null ? DependencyWaits.Verdict.UNKNOWN : resolution.inquiry.getVerdict();
     }
 
     public void onPromise(Address sender, Promise promise) {

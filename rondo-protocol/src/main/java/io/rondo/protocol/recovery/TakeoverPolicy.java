@@ -5,6 +5,7 @@ import io.rondo.protocol.host.Event;
 import io.rondo.protocol.host.Observer;
 import io.rondo.protocol.message.ProposalQuery;
 import io.rondo.protocol.message.ProposalStatus;
+import io.rondo.protocol.replica.DependencyWaits.Verdict;
 import io.rondo.protocol.ring.Ring;
 import io.rondo.protocol.ring.Shards;
 import io.rondo.protocol.runtime.Address;
@@ -150,17 +151,19 @@ public final class TakeoverPolicy {
             }
         }
 
-        boolean isConfirmed() {
-            return isConfirmed;
-        }
-
-        boolean isBlocked() {
-            return status == ProposalStatus.BLOCKED;
+        /** A suspicion may be false, and a takeover may succeed, so either has to last. */
+        Verdict getVerdict() {
+            if (status != ProposalStatus.BLOCKED && !isTakeoverDue()) {
+                return isConfirmed ? Verdict.PROGRESSING : Verdict.UNKNOWN;
+            }
+            return scheduler.getNowMicros() - settings.limits().minStallMicros() >= unconfirmedSinceMicros
+                    ? Verdict.STUCK
+                    : Verdict.UNKNOWN;
         }
 
         /** Whether other replicas may know more of the transaction than this one will hear from its coordinator. */
         boolean needsFetch() {
-            return (isReported && !isConfirmed && !isBlocked())
+            return (isReported && !isConfirmed && status != ProposalStatus.BLOCKED)
                     || !ring.getFeatureLevel().supportsRelease08()
                     || failureDetector.isRelayed(id.getNodeId())
                     || isTakeoverDue();
