@@ -50,6 +50,7 @@ public final class CommandForwarder {
         /** Never changes once it is known, because another incarnation could not recognize a repetition. */
         int incarnation;
 
+        long sentMicros;
         long resendMicros;
 
         Transfer(int nodeId, long homeToken) {
@@ -247,13 +248,18 @@ public final class CommandForwarder {
     }
 
     private boolean isSilent(int nodeId) {
-        return coordinator.failureDetector.isSilentBeyondQueueDelay(
-                nodeId, batcher.settings.limits().longWaitMicros());
+        return coordinator.failureDetector.isSilent(
+                nodeId,
+                Math.max(
+                        batcher.settings.limits().longWaitMicros(),
+                        coordinator.failureDetector.getExplainedBusySilenceMicros(nodeId)));
     }
 
-    /** Whether the receiver is still answering earlier commands. */
+    /** Whether the receiver is still answering earlier commands. It orders them by deadline, so a later one proves no loss at once. */
     private boolean isQueued(Transfer transfer) {
-        return transfer.destination.maxAnsweredSequence < transfer.requestsBySequence.firstLongKey()
+        return (transfer.destination.maxAnsweredSequence < transfer.requestsBySequence.firstLongKey()
+                        || batcher.scheduler.getNowMicros() - transfer.sentMicros
+                                < batcher.settings.getMaxTimeoutMicros())
                 && batcher.scheduler.getNowMicros() - transfer.destination.lastResultMicros
                         < batcher.getLongWaitMicros(batcher.getShards(transfer.homeToken));
     }
@@ -276,6 +282,7 @@ public final class CommandForwarder {
     }
 
     private void postponeResend(Transfer transfer) {
+        transfer.sentMicros = batcher.scheduler.getNowMicros();
         transfer.resendMicros = batcher.scheduler.getNowMicros()
                 + coordinator.retransmitter.getDelayMicros(
                         getTimeoutMicros(transfer), transfer.retry.getTimeoutCount());

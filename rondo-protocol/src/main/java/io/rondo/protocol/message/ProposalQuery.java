@@ -6,7 +6,7 @@ import io.rondo.protocol.codec.TxnCodec;
 import io.rondo.protocol.txn.TxnId;
 
 /** Asks the coordinator of {@code id}, which is awaited on {@code token}, for its {@link ProposalStatus}. */
-public record ProposalQuery(TxnId id, long token) implements Message.ForTokens {
+public record ProposalQuery(TxnId id, long token, long sentMicros) implements Message.ForTokens {
     @Override
     public long[] tokens() {
         return new long[] {token};
@@ -15,10 +15,10 @@ public record ProposalQuery(TxnId id, long token) implements Message.ForTokens {
     @Override
     public void writeTo(ByteWriter buffer) {
         TxnCodec.writeId(buffer, id);
-        buffer.writeLong(token);
+        buffer.writeLong(token).writeLong(sentMicros);
     }
 
     static ProposalQuery readFrom(ByteReader buffer) {
-        return new ProposalQuery(TxnCodec.readId(buffer), buffer.readLong());
+        return new ProposalQuery(TxnCodec.readId(buffer), buffer.readLong(), buffer.readLong());
     }
 }

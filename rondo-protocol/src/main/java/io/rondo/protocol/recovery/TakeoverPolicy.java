@@ -77,8 +77,7 @@ public final class TakeoverPolicy {
         return failureDetector.hasCoordinatorRestarted(id)
                 || scheduler.getClusterMicros() - Timestamp.toClusterMicros(id.micros())
                         >= settings.getProposalLifetimeMicros()
-                || (failureDetector.isSilentBeyondQueueDelay(nodeId, toleratedMicros)
-                        && !failureDetector.isRelayed(nodeId))
+                || (failureDetector.isSilent(nodeId, toleratedMicros) && !failureDetector.isRelayed(nodeId))
                 || (roundTrips.isLagging(nodeId, getShards(token))
                         && roundTrips.getExpectedMicros(nodeId) > toleratedMicros
                         && !failureDetector.isClusterSaturated());
@@ -92,9 +91,11 @@ public final class TakeoverPolicy {
                 || (definition != null
                         && definition.tokens().length > 1
                         && definition.commands().size() > 1);
-        return Math.max(
-                failureDetector.getExplainedSilenceMicros(id.getNodeId()),
-                isBatch ? settings.limits().minStallMicros() : 0);
+        return isBatch
+                ? Math.max(
+                        failureDetector.getExplainedBusySilenceMicros(id.getNodeId()),
+                        settings.limits().minStallMicros())
+                : failureDetector.getExplainedSilenceMicros(id.getNodeId());
     }
 
     private Shards getShards(long token) {
@@ -130,7 +131,7 @@ public final class TakeoverPolicy {
                     && (pendingQueryMicros == NEVER || flowControl.hasProcessed(id.getNodeId(), pendingQueryMicros))) {
                 pendingQueryMicros = nowMicros;
                 observer.countEvent(Event.PROPOSAL_QUERIED);
-                outbox.send(Address.ofCoordinator(id), new ProposalQuery(id, token));
+                outbox.send(Address.ofCoordinator(id), new ProposalQuery(id, token, nowMicros));
             }
         }
 

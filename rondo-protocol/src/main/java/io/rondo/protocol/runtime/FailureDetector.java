@@ -85,9 +85,12 @@ public final class FailureDetector {
                 Math.min(targetDelayMicros, SILENCE_IN_QUEUE_DELAYS * peers.getReportedQueueMicros(nodeId)));
     }
 
-    /** Whether {@code nodeId} is suspected, and has been silent for longer than queues explain. */
-    public boolean isSilentBeyondQueueDelay(int nodeId, long minSilenceMicros) {
-        return isSilent(nodeId, Math.max(minSilenceMicros, getExplainedSilenceMicros(nodeId)));
+    /** The same for a node whose role as the coordinator of batches explains any queue. */
+    public long getExplainedBusySilenceMicros(int nodeId) {
+        long queueMicros = Math.max(
+                peers.getReportedQueueMicros(nodeId),
+                peers.getPeer(nodeId).reportDelay.getPeakMicros(scheduler.getNowMicros()));
+        return Math.max(getExplainedSilenceMicros(), Math.min(maxTimeoutMicros, SILENCE_IN_QUEUE_DELAYS * queueMicros));
     }
 
     /** The voters that are not suspected. */
@@ -194,7 +197,8 @@ public final class FailureDetector {
         return report != null && report.silentNodeIds().contains(silentNodeId);
     }
 
-    private boolean isSilent(int nodeId, long minSilenceMicros) {
+    /** Whether {@code nodeId} is suspected, and has been silent for longer than {@code minSilenceMicros}. */
+    public boolean isSilent(int nodeId, long minSilenceMicros) {
         Peer peer = peers.findPeer(nodeId);
         return peer != null
                 && peer.unansweredSinceMicros != Peer.NEVER

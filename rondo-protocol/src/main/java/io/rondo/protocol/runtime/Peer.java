@@ -10,6 +10,10 @@ final class Peer {
     final int nodeId;
     final RequestWindow window;
     final RoundTripEstimator roundTrip;
+
+    /** Pings pass one event loop of the peer. Its answers as a coordinator show the queues of the others. */
+    final QueueDelay reportDelay;
+
     Scheduler.Timer pingTimer = Scheduler.Timer.NONE;
 
     /** When the first request after the last response was sent. */
@@ -41,10 +45,11 @@ final class Peer {
     /** Until then, another replica is known to reach the peer and to relay its decisions. */
     long relayedUntilMicros = Long.MIN_VALUE;
 
-    Peer(int nodeId, RequestWindow window, RoundTripEstimator roundTrip) {
+    Peer(int nodeId, RequestWindow window, RoundTripEstimator roundTrip, QueueDelay reportDelay) {
         this.nodeId = nodeId;
         this.window = window;
         this.roundTrip = roundTrip;
+        this.reportDelay = reportDelay;
     }
 
     /** Whether the peer sheds its clients, or has stopped reporting although it is pinged, as one does that restarts. */

@@ -10,6 +10,7 @@ import io.rondo.protocol.message.OutcomeStored;
 import io.rondo.protocol.message.Ping;
 import io.rondo.protocol.message.Pong;
 import io.rondo.protocol.message.ProbeReply;
+import io.rondo.protocol.message.ProposalReport;
 import io.rondo.protocol.message.Vote;
 import io.rondo.protocol.txn.Notice;
 import java.util.Arrays;
@@ -63,6 +64,10 @@ public final class Peers {
     public boolean onReply(int nodeId, Message.Reply reply) {
         Peer peer = getPeer(nodeId);
         peer.unansweredSinceMicros = Peer.NEVER;
+        if (reply instanceof ProposalReport report) {
+            long nowMicros = scheduler.getNowMicros();
+            peer.reportDelay.addOwnDelay(nowMicros - report.query().sentMicros(), nowMicros);
+        }
         boolean wasFull = peer.window.isFull();
         if (reply instanceof Vote
                 || reply instanceof ProbeReply
@@ -176,7 +181,8 @@ public final class Peers {
         Peer peer = new Peer(
                 nodeId,
                 new RequestWindow(settings.limits().minCredit()),
-                new RoundTripEstimator(settings.minRetryMicros(), settings.getMaxTimeoutMicros()));
+                new RoundTripEstimator(settings.minRetryMicros(), settings.getMaxTimeoutMicros()),
+                new QueueDelay(settings.getMaxTimeoutMicros()));
         peer.queueMicros = settings.limits().targetDelayMicros() / PING_INTERVAL_IN_QUEUE_DELAYS;
         peersByNodeId = Arrays.copyOf(peersByNodeId, Math.max(peersByNodeId.length, nodeId + 1));
         peersByNodeId[nodeId] = peer;

@@ -123,7 +123,7 @@ public final class Retransmitter {
                 return false;
             }
             // A ping passes only one event loop of the peer, and the request may be queued at another.
-            if (scheduler.getNowMicros() - lastSentMicros < failureDetector.getExplainedSilenceMicros(nodeId)) {
+            if (scheduler.getNowMicros() - lastSentMicros < failureDetector.getExplainedBusySilenceMicros(nodeId)) {
                 return false;
             }
             observer.countEvent(Event.RETRANSMISSION_SENT);
