@@ -380,6 +380,7 @@ final class Components {
                 settings,
                 ring,
                 scheduler,
+                host.clock(),
                 roundTrips,
                 observer,
                 schemaFence,

@@ -6,6 +6,7 @@ import io.rondo.protocol.admission.Capacity;
 import io.rondo.protocol.admission.CreditIssuer;
 import io.rondo.protocol.api.Callback;
 import io.rondo.protocol.api.Command;
+import io.rondo.protocol.host.Clock;
 import io.rondo.protocol.host.LargeRowTokens;
 import io.rondo.protocol.host.Observer;
 import io.rondo.protocol.message.HomeHints;
@@ -22,6 +23,7 @@ public final class Batcher {
     final Settings settings;
     final Ring ring;
     final Scheduler scheduler;
+    final Clock exactClock;
     final RoundTrips roundTrips;
     final Observer observer;
     final LongSupplier schemaFence;
@@ -42,6 +44,7 @@ public final class Batcher {
             Settings settings,
             Ring ring,
             Scheduler scheduler,
+            Clock exactClock,
             RoundTrips roundTrips,
             Observer observer,
             LongSupplier schemaFence,
@@ -54,6 +57,7 @@ public final class Batcher {
         this.settings = settings;
         this.ring = ring;
         this.scheduler = scheduler;
+        this.exactClock = exactClock;
         this.roundTrips = roundTrips;
         this.observer = observer;
         this.schemaFence = schemaFence;

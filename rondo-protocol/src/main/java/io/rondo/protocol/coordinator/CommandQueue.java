@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps one or two transactions in flight. Commands that arrive meanwhile form the next batch, so more clients mean larger
@@ -55,6 +56,7 @@ final class CommandQueue implements ProposalListener {
     private final Batcher batcher;
     private final long token;
     private final Kind kind;
+    private final @Nullable BatchLimit batchLimit;
 
     private final Queue<Request> waiting = new PriorityQueue<>(1, Request.AGE_ORDER);
 
@@ -72,9 +74,6 @@ final class CommandQueue implements ProposalListener {
     /** The waiting commands that the last batch has left out, which a further one would leave out too until a transaction finishes. */
     private int excludedCount;
 
-    /** A batch without an anchor fails as a whole, also if it is too large for slow nodes. Its retry must not fail in the same way. */
-    private int maxBatchSize = Integer.MAX_VALUE;
-
     private int pipelineDepth = MAX_IN_FLIGHT;
     private boolean isFlushScheduled;
 
@@ -82,6 +81,7 @@ final class CommandQueue implements ProposalListener {
         this.batcher = batcher;
         this.token = token;
         this.kind = kind;
+        this.batchLimit = kind == Kind.CONTENDED_GROUP ? new BatchLimit(batcher.settings, batcher.exactClock) : null;
     }
 
     int getWaitingCount() {
@@ -160,11 +160,6 @@ final class CommandQueue implements ProposalListener {
     }
 
     private void finishTransaction(List<Request> batch, boolean isExecuted) {
-        if (kind == Kind.CONTENDED_GROUP && sharedToken.isEmpty()) {
-            maxBatchSize = isExecuted
-                    ? Math.max(maxBatchSize, batch.size() + batch.size() / 8)
-                    : Math.max(Limits.MIN_AMORTIZED_COMMANDS, batch.size() / 2);
-        }
         hasExecutedLast = isExecuted;
         excludedCount = 0;
         pipelineDepth = isExecuted ? pipelineDepth : MAX_IN_FLIGHT;
@@ -232,7 +227,13 @@ final class CommandQueue implements ProposalListener {
             sharedToken = anchorToken;
         }
         inFlight.add(new Proposed(batch.getRequests(), isGroup ? batch.getTokens() : LongSets.emptySet(), nowMicros));
-        batcher.coordinator.propose(batch.getRequests(), anchorToken, this);
+        if (batchLimit == null) {
+            batcher.coordinator.propose(batch.getRequests(), anchorToken, this);
+        } else {
+            batchLimit.measureProposal(
+                    batch.getRequests().size(),
+                    () -> batcher.coordinator.propose(batch.getRequests(), anchorToken, this));
+        }
     }
 
     /** A second transaction overlaps its commit with the first. Behind a chain that takes longer, it would only extend that. */
@@ -301,7 +302,9 @@ final class CommandQueue implements ProposalListener {
     /** Takes requests in arrival order. Those with a bottleneck leave the queue, so that they cannot delay the others. */
     private BatchBuilder takeBatch(LongSet excludedTokens) {
         BatchBuilder batch = new BatchBuilder(
-                Math.min(waiting.size(), Math.min(maxBatchSize, batcher.settings.maxBatchCommands())),
+                Math.min(
+                        waiting.size(),
+                        batchLimit == null ? batcher.settings.maxBatchCommands() : batchLimit.getCommandCount()),
                 getBatchBudgetMicros(),
                 microsPerCommand);
 
