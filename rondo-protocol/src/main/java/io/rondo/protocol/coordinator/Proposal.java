@@ -57,6 +57,8 @@ final class Proposal implements ActiveProposal {
 
     private boolean isCommitAnnounced;
     private boolean isReadBlocked;
+    private boolean lackedMajority;
+    private long nextMajorityCheckMicros = Long.MIN_VALUE;
 
     Proposal(Coordinator coordinator, Definition definition, List<Request> batch, ProposalListener listener) {
         this.coordinator = coordinator;
@@ -166,10 +168,20 @@ final class Proposal implements ActiveProposal {
     public ProposalStatus getStatus(long token) {
         if (phase == ProposalPhase.DECIDED && !coordinator.executor.isExecuting(id)) {
             return ProposalStatus.ENDED;
-        } else if (isReadBlocked || !votes.holdsOnEveryToken(this::hasLiveMajority)) {
+        } else if (isReadBlocked || lacksMajority()) {
             return ProposalStatus.BLOCKED;
         }
         return isCommitAnnounced || phase == ProposalPhase.DECIDED ? ProposalStatus.ANNOUNCED : ProposalStatus.WORKING;
+    }
+
+    /** The replicas of each token may ask, and the check visits each token, so its result is reused within the shortest timeout. */
+    private boolean lacksMajority() {
+        long nowMicros = coordinator.scheduler.getNowMicros();
+        if (nowMicros >= nextMajorityCheckMicros) {
+            nextMajorityCheckMicros = nowMicros + coordinator.settings.minRetryMicros();
+            lackedMajority = !votes.holdsOnEveryToken(this::hasLiveMajority);
+        }
+        return lackedMajority;
     }
 
     private IntSet getMissingVoters() {
