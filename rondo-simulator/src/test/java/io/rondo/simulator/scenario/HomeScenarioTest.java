@@ -73,7 +73,7 @@ class HomeScenarioTest {
     @Test
     void dropHasItsOwnHomeBesideTheTradesOfItsBuyers() {
         addClients(150, () -> drawTrade(20));
-        runClients(SECOND / 2);
+        runClients(SECOND);
         List<Long> tradeHomeTokens = listHomeTokens(SECOND / 8);
 
         addClients(200, () -> new long[] {drawPlayer(20), DROP_TOKEN});
