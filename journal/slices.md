@@ -35,6 +35,7 @@ All of it was run by a model, on the first two versions that had both slices and
 | Check | Result |
 |---|---|
 | Campaigns with [more drops](patches/campaigns-with-more-drops.patch): 2,500 seeds on a static ring, 500 with ring changes, 300 with an archive, 160 with CQL | No violation in 188,000 outcomes, 18,000 omitted commands, 4,000 adopted outcomes and 2,900 omissions by promises |
+| 1,600 more such seeds, after the homes of contended tokens had changed | Seed 4016 mislabelled rows. An abandoned batch was still reading while its retry was applied below it. Nobody used those rows, and `RowSource` now discards them. |
 | `LossScenarioTest` with 1,200 seeds for each of its three random tests | No violation |
 | The 16 planted bugs `slice-*` | Each is detected by a scenario |
 | `verify --scenario drop,drop-majority`, seeds 1 and 2, 30 s of faults | 4 of 4 runs passed |

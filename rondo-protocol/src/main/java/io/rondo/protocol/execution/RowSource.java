@@ -324,9 +324,15 @@ public final class RowSource {
             return;
         }
         waits.await(range, token, request.dependencies(), timestamp, isSatisfied -> {
-            // Only the transaction itself can be applied next, so a label below it shows that nothing changed.
-            Consumer<@Nullable TokenRows> checkedConsumer =
-                    rows -> consumer.accept(rows != null && timestamp.isAfter(rows.label()) ? rows : null);
+            // Only the watermark may rise during the read. If the transaction becomes invalid, one below it can be
+            // applied.
+            Timestamp startLabel = state.getFrontier(range, token);
+            Consumer<@Nullable TokenRows> checkedConsumer = rows -> consumer.accept(
+                    rows != null
+                                    && timestamp.isAfter(rows.label())
+                                    && (rows.label().isBound() || rows.label().equals(startLabel))
+                            ? rows
+                            : null);
             Prefetch prefetch = prefetchesByToken.getOrDefault(token, Map.of()).get(request.id());
             if (!isSatisfied) {
                 consumer.accept(null);
