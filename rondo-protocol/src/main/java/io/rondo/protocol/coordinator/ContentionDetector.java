@@ -23,6 +23,9 @@ public final class ContentionDetector {
     /** A shorter chain gains nothing from the round trips of forwarding. */
     private static final int MIN_CHAIN_LENGTH = 3;
 
+    /** Four commands on one token, each with a second token of its own. */
+    private static final double MIN_COMMANDS_PER_TOKEN = 0.8;
+
     private final Batcher batcher;
     private final ReplicaState state;
     private final ContendedTokens contendedTokens;
@@ -40,14 +43,13 @@ public final class ContentionDetector {
      * single command then goes to their home, and the home of a batch merges its group with theirs.
      */
     public boolean onPreAccept(Address sender, PreAccept request) {
-        int commandCount = request.definition().commands().size();
         if (!request.mayYield()
                 && (request.tokens().length == 1 || request.definition().hasAnchor())) {
             return false;
         }
         LongList reportedTokens = new LongArrayList(0);
         for (long token : request.tokens()) {
-            examineChain(token, commandCount);
+            examineChain(token, countExtraLinks(request.definition()));
             if (contendedTokens.contains(token)
                     && state.findRangeOfToken(token) != null
                     && (request.mayYield() || !isReplicaOfHome(sender.nodeId(), token))) {
@@ -81,7 +83,7 @@ public final class ContentionDetector {
             maxCount = Math.max(maxCount, count);
         }
         for (long token : tokens) {
-            examineChain(token, 1);
+            examineChain(token, 0);
             int count = requestCountsByToken.get(token);
             if (count >= secondCount * ContendedTokens.DOMINANCE_RATIO && isLong(token, count)) {
                 contendedTokens.markToken(token, count);
@@ -137,31 +139,38 @@ public final class ContentionDetector {
         contendedTokens.linkTokens(tokens.toLongArray());
     }
 
-    /**
-     * Measures the chain that a transaction of {@code commandCount} would join. A batch waits for the longest chain of all its tokens, so
-     * each doubling of its size counts as one more link. A replica that lags has a backlog, and no chain.
-     */
-    private void examineChain(long token, int commandCount) {
+    /** Measures the chain that a transaction with {@code extraLinkCount} would join. A replica that lags has a backlog, and no chain. */
+    private void examineChain(long token, int extraLinkCount) {
         TokenState tokenState = state.findToken(token);
         if (tokenState == null || !tokenState.getRange().isCurrent()) {
             return;
         }
         int length = 1;
-        int maxCommandCount = Math.max(1, commandCount);
+        int maxExtraCount = extraLinkCount;
         for (TokenEntry entry = tokenState.getFirstPending(); entry != null; entry = entry.getNextPending()) {
             Definition definition = entry.getTxn().getDefinition();
             if (definition != null
                     && (definition.tokens().length > 1 || definition.hasAnchor())
                     && entry.getOutcome() == null) {
                 length++;
-                maxCommandCount =
-                        Math.max(maxCommandCount, definition.commands().size());
+                maxExtraCount = Math.max(maxExtraCount, countExtraLinks(definition));
             }
         }
-        int weight = length + Integer.numberOfTrailingZeros(Integer.highestOneBit(maxCommandCount));
+        int weight = length + maxExtraCount;
         if (length >= MIN_CHAIN_LENGTH && isLong(token, weight)) {
             contendedTokens.markToken(token, weight);
         }
+    }
+
+    /**
+     * A batch waits for the longest chain of all its tokens, so each doubling of its size counts as one more link. One with few commands on
+     * each token saves nothing over single commands, and must not attract more of them.
+     */
+    private static int countExtraLinks(Definition definition) {
+        int commandCount = definition.commands().size();
+        return commandCount >= MIN_COMMANDS_PER_TOKEN * definition.tokens().length
+                ? Integer.numberOfTrailingZeros(Integer.highestOneBit(commandCount))
+                : 0;
     }
 
     /** Each link takes a round trip. */

@@ -3,16 +3,16 @@ package io.rondo.protocol.runtime;
 /** The round trip to one peer, its queue and any sync in progress included, and the timeout that follows from it as in TCP. */
 final class RoundTripEstimator {
     private static final long MINIMUM_WINDOW_MICROS = 5_000_000;
+    private static final long STEADY_WINDOW_MICROS = 2_000_000;
 
     private final long minTimeoutMicros;
     private final long maxTimeoutMicros;
+    private final WindowedMinimum minimum = new WindowedMinimum(MINIMUM_WINDOW_MICROS);
+    private final WindowedMinimum steady = new WindowedMinimum(STEADY_WINDOW_MICROS);
     private long timeoutMicros;
     private long meanMicros;
     private long deviationMicros;
     private long baseMicros;
-    private long minimumMicros;
-    private long windowMinimumMicros;
-    private long windowEndMicros;
     private long lastSampleMicros;
     private long latestMicros;
     private long previousMicros;
@@ -38,7 +38,8 @@ final class RoundTripEstimator {
         long increaseMicros = Math.min(baseMicros / 8 + 1, (nowMicros - lastSampleMicros) / 64);
         baseMicros = Math.min(sampleMicros, baseMicros + increaseMicros);
         lastSampleMicros = nowMicros;
-        updateMinimum(sampleMicros, nowMicros);
+        minimum.addSample(sampleMicros, nowMicros);
+        steady.addSample(sampleMicros, nowMicros);
         deviationMicros += (Math.abs(sampleMicros - meanMicros) - deviationMicros) / 4;
         meanMicros += (sampleMicros - meanMicros) / 8;
         timeoutMicros = Math.clamp(2 * meanMicros + 4 * deviationMicros, minTimeoutMicros, maxTimeoutMicros);
@@ -65,7 +66,7 @@ final class RoundTripEstimator {
 
     /** The lowest sample of the last 5 to 10 s. Unlike the base, it hardly rises under a steady load. */
     long getMinimumMicros() {
-        return minimumMicros;
+        return minimum.getValue();
     }
 
     /** The smoothed round trip, unless the last two samples were both lower. */
@@ -73,9 +74,9 @@ final class RoundTripEstimator {
         return Math.min(meanMicros, Math.max(latestMicros, previousMicros));
     }
 
-    /** The part of the smoothed round trip that does not vary. Unlike the minimum, it follows a rise within a few samples. */
+    /** The lowest sample of the last 2 to 4 s. It ignores noise and pauses, but follows a lasting delay. */
     long getSteadyMicros() {
-        return Math.max(baseMicros, getRecentMicros() - 2 * deviationMicros);
+        return steady.getValue();
     }
 
     boolean hasSampleSince(long micros) {
@@ -85,15 +86,5 @@ final class RoundTripEstimator {
     /** The lowest sample ever, or the longest timeout before the first. */
     long getLowestMicros() {
         return meanMicros == 0 ? maxTimeoutMicros : lowestMicros;
-    }
-
-    private void updateMinimum(long sampleMicros, long nowMicros) {
-        if (nowMicros >= windowEndMicros) {
-            minimumMicros = windowEndMicros == 0 ? sampleMicros : windowMinimumMicros;
-            windowMinimumMicros = sampleMicros;
-            windowEndMicros = nowMicros + MINIMUM_WINDOW_MICROS;
-        }
-        windowMinimumMicros = Math.min(windowMinimumMicros, sampleMicros);
-        minimumMicros = Math.min(minimumMicros, sampleMicros);
     }
 }

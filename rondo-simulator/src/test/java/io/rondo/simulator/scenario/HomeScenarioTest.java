@@ -48,11 +48,14 @@ class HomeScenarioTest {
         ContentionScenarioTest.delayPackets(scenario, _ -> true, 5 * MILLISECOND);
     }
 
-    /** U251. */
+    /** U251. Noise lifts the round trip to 110 ms for a while. */
     @Test
     void tradesWithShortChainsStaySingle() {
         addClients(100, () -> drawTrade(100));
         runClients(SECOND / 2);
+        long noiseEndMicros = scenario.getNowMicros() + 3 * SECOND / 2;
+        ContentionScenarioTest.delayPackets(scenario, _ -> scenario.getNowMicros() < noiseEndMicros, 50 * MILLISECOND);
+        runClients(7 * SECOND / 4);
 
         assertThat(scenario.getEventCount(Event.COMMAND_BATCHED)).isZero();
     }
