@@ -16,20 +16,23 @@ import java.util.stream.IntStream;
 final class Workload {
     enum Kind {
         /** 60% reads and 40% writes of one player. */
-        MAIN(320),
-        WRITE(320),
-        DROP(300),
-        TRADE(420);
+        MAIN(120, 200),
+        WRITE(120, 200),
+        DROP(260, 40),
+        TRADE(380, 40);
 
-        private final int commandBytes;
+        /** The length of a command without its value. */
+        private final int overheadBytes;
 
-        Kind(int commandBytes) {
-            this.commandBytes = commandBytes;
+        private final int defaultValueBytes;
+
+        Kind(int overheadBytes, int defaultValueBytes) {
+            this.overheadBytes = overheadBytes;
+            this.defaultValueBytes = defaultValueBytes;
         }
     }
 
     private static final int PAYLOAD_ROW = 2, ITEM_ROW = 3;
-    private static final int PAYLOAD_BYTES = 200, ITEM_BYTES = 40;
 
     private final Kind kind;
     private final History history;
@@ -44,7 +47,7 @@ final class Workload {
         this.history = history;
         this.random = random;
         this.firstPlayer = options.getInt("first", 0);
-        this.valueBytes = options.getInt("bytes", PAYLOAD_BYTES);
+        this.valueBytes = options.getInt("bytes", kind.defaultValueBytes);
         this.dropToken = getDropToken(options.getInt("item", 1));
         double exponent = options.getDouble("zipf", 0);
         cumulativeWeights = IntStream.rangeClosed(1, options.getInt("players", 20_000))
@@ -64,7 +67,7 @@ final class Workload {
     }
 
     int getCommandBytes() {
-        return kind.commandBytes + valueBytes - PAYLOAD_BYTES;
+        return kind.overheadBytes + valueBytes;
     }
 
     Operation startOperation() {
@@ -102,8 +105,8 @@ final class Workload {
                 Statement.createAppend(sellerToken)));
     }
 
-    private static Statement putItem(long token) {
-        return new Statement(Statement.Kind.PUT, token, ITEM_ROW, ITEM_BYTES);
+    private Statement putItem(long token) {
+        return new Statement(Statement.Kind.PUT, token, ITEM_ROW, valueBytes);
     }
 
     private long drawPlayerToken() {
