@@ -30,3 +30,35 @@ With the code of `ee999e64`. Each real figure is one run.
 | Nine nodes, 3,000 clients trade among 3,000 players | the rate decays, and over 1% fail | it decays from 29,000 to 10,000 a second, but none fails |
 
 So it finds the mechanisms, and is optimistic where real nodes share cores. On 36 nodes it named the bytes that nobody had traced: 273 kB for each purchase, three quarters of them `Recover`.
+
+## Sizes that nobody tuned to
+
+[`sweep-loads`](scripts/sweep-loads), with one seed and 1 to 4 measured seconds. "Before" is the engine of `ee999e64`, whose clients did not yet pass the server's request intake. "After" is `e03d2878`.
+Cells are successes a second, and the share of failures. "4x" means that all work costs four times as much.
+
+| Load | Before | After |
+|---|---|---|
+| A drop among 20 players; 6 nodes, 4x | 16,900 | 30,100 |
+| Among 200, who also trade and play | 7,300 | 21,500 |
+| Among 20,000 with Zipf 1.1, likewise | 8,200 | 21,900 |
+| Two drops among 2,000 | 10,200 | 20,100 |
+| A drop beside trades, round trip 20 ms | 5,900 | 7,500 |
+| At 150 ms | 340; 25% | 650; 0.1% |
+| A drop on 300 nodes | out of heap in a storm of `Recover`, with more other load | 31,000 |
+| 15,000 buyers, above the home's capacity; 8x | 910; 92% | 8,800; 33% |
+| The home loses power for 2 s; stock driver, 8x | 2,000; 15% | 4,400; 7% |
+| **The home becomes four times slower** under 8,000 a second; 4x | 4,700; 24% | **2,700; 58%** |
+| 1,000 clients trade among 20 players; 36 nodes, 4x | 3,000 | 4,000 |
+| Among 200 | 1,200; 24% | 3,300 |
+| Among 20,000 with Zipf 1 | 1,600; 29% | 3,100 |
+| Among 300, at 60 ms | 2,200; 4% | 2,800; 3% |
+
+What the sweeps found, and what is left:
+
+- **A home that slows down keeps its drop** for seconds, although its peers are idle. That is worse than before. The cause was not traced.
+- **A lost home** stops a drop for a request timeout, and fails about four times the requests that were on its connections. Commands without a request ID cannot move to another node. With IDs there was no gap.
+- **A market runs on one event loop**, however many nodes there are. At 60 ms its loops are idle, and some commands expire in the queue.
+- **A pause** left trades at 1 a second in two of three seeds, at 32x. The home was saturated, and its transactions were recovered. A limit on a batch's measured time ended that in four of four.
+
+A cost factor does not scale the limits that are counts, such as 1,024 commands in a batch or 256 requests in an iteration. So a high factor is harsher than a real cluster with that much more load.
+At 64x, two seconds of eleven times the load, from clients that resend, left the main job at 2% of its rate until the run ended 7 s later. That was not repeated at a realistic factor.
