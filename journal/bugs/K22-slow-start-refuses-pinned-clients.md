@@ -7,5 +7,7 @@
   all 2,276 reads succeeded, and the main load lost only the requests in flight at the kill. Each version ran once.
 - **Test.** `ClientSlowStartTest.coldNodeThatCarriesItsLoadRefusesNothing`. The tests of the falling limit now model a node with a latency of 200 ms instead of 20, with the same bounds.
 - **Cost.** A cold node gets its whole share. Without any slow start, the CAS p99 after a restart [was 142 and 127 ms instead of 56 to 87](../sick-nodes.md#causes-and-changes). That was not measured again.
-- **Open.** A returned node that is overloaded by many light connections refuses pinned clients too, since a request does not show whether it has another node.
-  `overloadByManyConnectionsRefusesNoLightClient` is expected to fail. In a reviewer's (a model's) calculation, about 50 connections suffice. A node that sheds its clients also refuses pinned ones, for up to 8 s while it catches up.
+- **What remained.** A returned node that was overloaded by many light connections refused pinned clients too, since a request does not show whether it has another node.
+- **Second fix.** The limit is deleted. A node [opens its port later](../tail.md) instead, and serves every request from then on. `OpeningPolicyTest` has the rule, and replaces `ClientSlowStartTest`.
+  Under load, the node is healthy about 10 s later.
+- **Open.** A node that resumes from a pause still sheds its clients, pinned ones too, for up to 8 s while it catches up.
