@@ -18,11 +18,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A load balancing policy for the driver whose cost does not grow with the cluster. The default policy visits every node
- * for every request, and retries a refused one on all of them. This one tries only the {@link Coordinators}, and a slow or sick
+ * for every request, and retries a refused one on all of them. This one tries only the {@link Coordinators}, and a sick
  * one last.
  */
 public final class ReplicaFirstPolicy extends DefaultLoadBalancingPolicy {
-    private final NodeLatencies latencies = new NodeLatencies();
+    private final RefusingNodes refusingNodes = new RefusingNodes();
 
     /** Called by the driver, if {@code basic.load-balancing-policy.class} names this class. */
     public ReplicaFirstPolicy(DriverContext context, String profileName) {
@@ -56,7 +56,7 @@ public final class ReplicaFirstPolicy extends DefaultLoadBalancingPolicy {
     public void onNodeSuccess(
             Request request, long latencyNanos, DriverExecutionProfile profile, Node node, String logPrefix) {
         super.onNodeSuccess(request, latencyNanos, profile, node, logPrefix);
-        latencies.recordResponse(node, latencyNanos, nanoTime());
+        refusingNodes.removeNode(node);
     }
 
     @Override
@@ -69,21 +69,20 @@ public final class ReplicaFirstPolicy extends DefaultLoadBalancingPolicy {
             String logPrefix) {
         super.onNodeError(request, error, latencyNanos, profile, node, logPrefix);
         if (error instanceof UnavailableException || error instanceof BootstrappingException) {
-            latencies.recordRefusal(node, nanoTime());
+            refusingNodes.addNode(node, nanoTime());
         }
     }
 
     @Override
     public void onRemove(Node node) {
         super.onRemove(node);
-        latencies.removeNode(node);
+        refusingNodes.removeNode(node);
     }
 
     /** A node that is about to close a connection holds its responses until the driver finds it unhealthy. */
     private boolean shouldAvoid(Node node, Node next, Session session) {
         long nowNanos = nanoTime();
-        return (latencies.shouldSkip(node, getInFlight(node, session), next, getInFlight(next, session), nowNanos)
-                        || isUnhealthy(node, session, nowNanos))
+        return (refusingNodes.shouldSkip(node, next, nowNanos) || isUnhealthy(node, session, nowNanos))
                 && !isUnhealthy(next, session, nowNanos);
     }
 }
