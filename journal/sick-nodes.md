@@ -5,6 +5,8 @@
 A dead node cost little, but one slow disk or link set the tail of the whole cluster. Both fast paths need the coordinator's own sync, a
 proposal with one no waited for the slowest vote, and a node with a frozen disk kept its clients.
 
+[A later entry](tail.md) replaces the slow start described here.
+
 ## The first version
 
 1. **The slow path around a slow voter.** A vote that takes 5 ms longer than three round trips to a majority is not awaited, the coordinator's own included.
