@@ -64,3 +64,8 @@ What remains of that could only go with [the check in the vote](write-histories.
 
 Allocation fell only from 8.3 to about 7.9 KB an operation. In a microbenchmark 700 bytes cost at most 150 ns, so all of it is under 4% of an operation.
 Smaller items that were measured and left: the JNI calls of a flush (0.3%), the samples of garbage (0.7%), the search of `DeltaCodec` (0.4%), and readings of the clock (1.2%).
+
+## The tail
+
+The CAS p99 of ten minutes at 200,000 ops/s was **not measured**, and nothing suggests that it has reached 10 ms. In the disturbed series, at that rate, the nodes used 10 to 11 of their 12 cores.
+A young collection came every 4 to 6 s, and took 6 to 7 ms in the quietest run and up to 22 ms in the others. The comparison above precedes [the sharing of threads among loops](event-loops.md).
