@@ -18,6 +18,7 @@ import io.rondo.protocol.host.Event;
 import io.rondo.protocol.message.Barrier;
 import io.rondo.protocol.message.OutcomeStored;
 import io.rondo.protocol.message.PreAccept;
+import io.rondo.protocol.message.ProposalQuery;
 import io.rondo.protocol.message.Rows;
 import io.rondo.protocol.message.StoreOutcome;
 import io.rondo.protocol.message.Vote;
@@ -150,9 +151,10 @@ class ProgressScenarioTest {
     void requestIsNotRepeatedWithinTheQueueDelay() {
         Interception queued = scenario.block(_ -> true);
         scenario.append(7, TOKEN_A2);
-        scenario.runFor(200 * MILLISECOND);
+        scenario.runFor(400 * MILLISECOND);
         queued.release();
-        scenario.runFor(100 * MILLISECOND);
+        measureRoundTrips();
+        measureRoundTrips();
         Interception requests = scenario.block(ofType(PreAccept.class).and(sentBy(7)));
 
         Operation write = scenario.append(7, TOKEN_A);
@@ -161,6 +163,48 @@ class ProgressScenarioTest {
         assertThat(requests.getPayloads()).hasSize(3);
         requests.remove();
         scenario.awaitSuccess(write);
+        scenario.finish();
+    }
+
+    /** Pings miss the queue of the coordinator, which grows to more than an idle one may be silent for. */
+    @Test
+    void busyCoordinatorKeepsItsBatch() {
+        scenario.refuseForwardedCommands();
+        Interception votes = scenario.block(ofType(Vote.class).and(sentTo(2)));
+        List<Operation> purchases = IntStream.range(0, 20)
+                .mapToObj(index -> scenario.append(2, TOKEN_B, TOKEN_A + index))
+                .toList();
+        scenario.runFor(MILLISECOND);
+
+        for (int stage = 0; stage < 2; stage++) {
+            // Each rule adds its delay.
+            ContentionScenarioTest.delayPackets(scenario, ofType(ProposalQuery.class), 120 * MILLISECOND);
+            for (int index = 0; index < 20; index++) {
+                scenario.read(4, TOKEN_B);
+                scenario.read(1, TOKEN_A + index);
+                scenario.runFor(20 * MILLISECOND);
+            }
+        }
+        votes.release();
+
+        purchases.forEach(scenario::awaitSuccess);
+        assertThat(scenario.getEventCount(Event.RECOVERY_STARTED)).isZero();
+        scenario.finish();
+    }
+
+    @Test
+    void timeoutThatTheMajorityHasExceededTooStartsNoSlowPath() {
+        Interception lastVote = scenario.block(ofType(Vote.class).and(sentBy(3)));
+        Interception firstVotes = scenario.block(ofType(Vote.class));
+        Operation write = scenario.append(7, TOKEN_A);
+        scenario.runFor(100 * MILLISECOND);
+
+        firstVotes.release();
+        scenario.runFor(20 * MILLISECOND);
+        lastVote.release();
+
+        scenario.awaitSuccess(write);
+        assertThat(scenario.getEventCount(Event.COMMIT_SLOW)).isZero();
         scenario.finish();
     }
 
