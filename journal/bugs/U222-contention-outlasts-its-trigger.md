@@ -10,5 +10,8 @@
 - **On release 0.7.0**, a model paused two of six busy nodes for 4 s. Trades stayed at a quarter of their rate, with waits of 18 s, until the load ended.
 - **Cause.** One blocked token invalidates a whole batch of up to 1,024 commands: each second, 2,150 batched commands were invalidated and 100 executed. Senders also abandon a busy preferred coordinator, so five nodes coordinated one group.
   With that abandonment and the causes of [U250](U250-drop-whose-buyers-also-trade.md) and [U251](U251-trades-among-thousands-of-players.md) switched off, the backlog drained in 6 s.
-- **Fix:** none yet.
-- **Test.** `BatchQueueScenarioTest.stalledTokenInvalidatesOnlyItsOwnCommandOfABatch` expects the invalidation of the batch. Only scripts on real nodes show the lasting overload, such as `scripts/promise-check/run` with the schedule `ring`.
+  On slow processors, a full batch also outlasted its requests, and their resends filled the next.
+- **Fix.** Replicas [ask the coordinator](../progress-reports.md) before they recover a transaction or refuse votes, a group keeps one home, and the size of a batch follows its measured cost.
+  [The script](../scripts/limits/collapse-after-pause) then passed in one run, but the backlog took about 15 s. The first case, with joins, was not repeated.
+- **Cost.** In a saturated cluster, a failed coordinator blocks its tokens for up to 500 ms.
+- **Test.** `PauseLoadTest` and `ProgressScenarioTest`.
