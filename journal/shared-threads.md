@@ -68,6 +68,24 @@ The loops' threads also lacked the thread-local caches of Netty's allocator, whi
 **Cost.** From about a quarter to two thirds of the peak, a node takes up to a quarter more CPU time than with pauses, so [background work](background-budget.md) runs at its lowest share until it falls behind.
 A blocked task also blocks the own loop of its thread, and that loop's connections. A node with all its threads hands over half the messages of a peer that has two. Nodes of over 4 cores were not measured.
 
+## The result
+
+The finished code against the same tree without it, in three alternating runs of `bin/benchmark --players 100000 --rtt-ms 1 --train no --jit-seconds 18 --rates 200000,50000 load rates`, with the stock driver.
+Each rate had 11 s of warm-up and 10 s of measurement. No request failed.
+
+| | Before | After |
+|---|---|---|
+| 50,000 ops/s: CPU µs | 166; 165; 165 | 124; 130; 124 |
+| CAS p50; then p99 | 2.8; 2.6; 2.6. 5.7; 7.8; 5.5 | 2.1; 2.0; 2.1. 3.9; 3.9; 4.0 |
+| 200,000 ops/s: CPU µs | 54; 53; 54 | 59; 59; 59 |
+| CAS p50; then p99 | 5.8; 5.1; 5.5. 17.5; 12.9; 16.9 | 3.6; 3.3; 3.5. 14.1; 10.8; 11.0 |
+| Peak, thousand ops/s | 289; 338; 313 | 327; 340; 296 |
+| CAS p99 in that closed loop | 46; 38; 44 | 46; 42; 50 |
+
+**The target of 10 ms at 200,000 ops/s is missed, and ten minutes were not run.** The nodes now use 11.7 of 12 cores there instead of 10.8. A compaction should only enlarge their batches, but the one run that was to show it lost several cores to steal time.
+
+On 3 cores of a busy machine, `verify --scenario resize --seed 2` left 542, 257 and 456 requests unserved without this change, and 727, 236 and 5 with it. Two and one of those runs failed, as did three of three of `ee999e64`.
+
 ## The tail at high load
 
 - **The pauses of `Pacer`** were the largest part that could be removed.
