@@ -122,3 +122,7 @@ On the same six nodes, 6,000 clients of 900 players still end in large batches, 
 ## In 0.7.0
 
 With [credits](../credits.md) and [preferred coordinators](../preferred-coordinators.md), the simulated test above passes, and is no expected failure any more. Those entries have what real nodes still show.
+
+## In 0.8.0
+
+[Replicas and homes](../homes.md) decide what is contended, which ends the spread of batching ([U251](U251-trades-among-thousands-of-players.md)). The burst on cold real nodes was not repeated.

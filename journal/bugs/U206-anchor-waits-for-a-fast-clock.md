@@ -5,4 +5,4 @@
 - **Cause.** Replicas leave an ordered transaction to its coordinator until their clocks have passed its timestamp by 12 s. The timestamp was months ahead, and such a coordinator sends them no restart notice.
 - **Fix.** A replica also recovers the transaction once it has waited that long itself.
 - **Test.** `AnchorScenarioTest.dropOutlivesTheRestartOfACoordinatorWithAFastClock`.
-- **What remains.** Replicas do not learn of such a restart. If the coordinator answers pings again before it is suspected, the tokens wait for those 12 s.
+- **Since 0.8.0**, a replica that waits asks the coordinator, whose new incarnation reports that the proposal has ended. The test no longer allows the 12 s.

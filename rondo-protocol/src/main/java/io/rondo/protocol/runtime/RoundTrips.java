@@ -134,18 +134,10 @@ public final class RoundTrips {
      * node's own vote takes {@code syncMicros}.
      */
     public int getPromptMask(Shards shards, long syncMicros) {
-        return selectPrompt(shards, failureDetector.getLiveMask(shards), syncMicros, getVoteMarginMicros());
-    }
-
-    /** The same for voters that may be slower, or silent, by {@code marginMicros}. */
-    public int getPromptMask(Shards shards, long syncMicros, long marginMicros) {
-        return selectPrompt(shards, failureDetector.getResponsiveMask(shards, marginMicros), syncMicros, marginMicros);
-    }
-
-    private int selectPrompt(Shards shards, int liveMask, long syncMicros, long marginMicros) {
+        int liveMask = failureDetector.getLiveMask(shards);
         int mask = liveMask;
         for (int index = 0; index < shards.voters().size(); index++) {
-            long excessMicros = getVoteMicros(shards.voters().get(index), syncMicros) - marginMicros;
+            long excessMicros = getVoteMicros(shards.voters().get(index), syncMicros) - getVoteMarginMicros();
             if (excessMicros > 0
                     && shards.hasMajority(
                             liveMask & getMaskWithin(shards, excessMicros / MAX_AWAITED_ROUND_TRIPS, syncMicros))) {
