@@ -5,4 +5,4 @@
 - **Cause.** Each event loop decided for itself which tokens were contended, for 1.5 s at a time. Batches, single commands and about 1,000 small groups then shared tokens, and 75% of the batched commands were invalidated. Local nodes served about 7,000 trades a second with no groups or with one, and 2,000 with the mixture.
 - **Fix.** [Replicas and homes decide](../homes.md), by the length of a token's queue. Such a market stays single. The first version still tipped on noisy machines, because it used the current round trip.
 - **Cost.** A refused command takes two more round trips. Hints are a new message.
-- **Test.** `HomeScenarioTest` and `MarketLoadTest`.
+- **Test.** `HomeScenarioTest`, `MarketLoadTest` and `ContentionScenarioTest.onlyADenseBatchMakesAShortChainContended`.

@@ -2,6 +2,7 @@ package io.rondo.simulator.load;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rondo.testing.KnownBug;
 import org.junit.jupiter.api.Test;
 
 /** A drop whose row is on nodes with slow, uneven links, and whose buyers also trade. */
@@ -13,5 +14,17 @@ class SlowHomeLoadTest {
         assertThat(simulation.summarizeLoad("drop").failureCount()).isZero();
         assertThat(simulation.summarizeLoad("drop").successesPerSecond()).isGreaterThan(3_000);
         assertThat(simulation.summarizeLoad("trade").failureCount()).isZero();
+    }
+
+    /** Node 8 is the preferred coordinator. Either of the other replicas could serve the load. */
+    @Test
+    void dropLeavesAHomeThatBecomesSlow() {
+        LoadSimulation simulation =
+                LoadSimulation.runChecked("nodes=9 cpu=16 seconds=5 warmup=4 drop:rate=2000 slow:nodes=8,cpu=64,at=1");
+
+        KnownBug.expectFailure(
+                "U348",
+                () -> assertThat(simulation.summarizeLoad("drop").failureCount())
+                        .isZero());
     }
 }

@@ -25,6 +25,7 @@ import io.rondo.simulator.cluster.Packet;
 import io.rondo.simulator.core.SeededRandom;
 import io.rondo.simulator.workload.Operation;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -99,6 +100,32 @@ class ContentionScenarioTest {
             assertThat(write.isSuccessful()).as("write %d", index).isTrue();
             scenario.runFor(10 * MILLISECOND);
         }
+        scenario.finish();
+    }
+
+    /** U251. Each command of the batch has token A, and {@code ownTokenCount} others. Ten commands then wait for one of those. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void onlyADenseBatchMakesAShortChainContended(int ownTokenCount) {
+        Scenario scenario = Scenario.withThreeReplicas(3);
+        scenario.refuseForwardedCommands();
+        Interception votes = scenario.block(ofType(Vote.class));
+        for (int index = 0; index < 32; index++) {
+            scenario.append(
+                    1, Arrays.copyOf(new long[] {TOKEN_A, TOKEN_B + index, TOKEN_B + 100 + index}, 1 + ownTokenCount));
+        }
+        scenario.runFor(MILLISECOND);
+        for (int index = 0; index < 9; index++) {
+            scenario.append(2 + index % 2, TOKEN_B, TOKEN_B + 1000 + index);
+            scenario.runFor(MILLISECOND / 2);
+        }
+        Interception proposals = scenario.observe(ofType(PreAccept.class));
+        scenario.append(2, TOKEN_B, TOKEN_B + 2000);
+        scenario.runFor(MILLISECOND / 2);
+
+        boolean isSingle = proposals.getPayloads().stream().anyMatch(payload -> ((PreAccept) payload).mayYield());
+        assertThat(isSingle).isEqualTo(ownTokenCount == 2);
+        votes.release();
         scenario.finish();
     }
 
