@@ -44,7 +44,7 @@ All figures are simulated, one run each, and scaled down to save time: `rondo-si
 | A sender examines the graph of its burst | `burstOnManyNodesSucceedsWithoutARecovery` | 541 ms, 105,000 messages | 86 ms, 3,057 |
 | Served commands renew, only bursts are examined, and a failed batch halves the next (together; `BatchLimit` has replaced the last) | `PauseLoadTest`, from the tenth second after the pause | 1 | 301, all that is offered |
 
-The Zipf load had 4,598 before all this, and 7,694 in the end.
+The Zipf load had 4,598 before all this, and 7,694 in the end. On 300 nodes, a drop of 5,000 clients had one coordinator from its first second, and 20,500 purchases a second without a failure.
 
 **Wrong guesses.**
 

@@ -6,3 +6,4 @@
 - **Fix.** A command goes to [the home of its heaviest token](../homes.md). Only a command with two comparable tokens renews a link, and a hint carries its remaining lifetime.
 - **Cost.** A drop and a group of its trading buyers have two coordinators, whose batches wait for each other.
 - **Test.** `SharedBuyerScenarioTest.dropReturnsToItsOwnHomeTokenAfterTheTrades`, `HomeScenarioTest` and `DistantDropLoadTest`.
+- **Rerun.** The script passed once, on a saturated machine: 3,468 purchases a second after the trades, and 3,038 before.

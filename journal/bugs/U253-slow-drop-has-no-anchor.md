@@ -7,3 +7,4 @@
 - **Cost.** A row keeps its anchor, and so its second round trip, until up to 4,096 other transactions have passed through that event loop. More of the busiest players of a skewed market get one too.
 - **What remains.** A sale with fewer than eight purchases among a loop's last 2,048 transactions may have no anchor. Nor has one that is not eight times as busy as the average player.
 - **Test.** `AnchorScenarioTest.dropOutlivesAnOutageAfterItsEighthPurchase`.
+- **Rerun.** The script on six real nodes passed, with the slow sale and with the trades.
