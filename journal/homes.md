@@ -50,9 +50,10 @@ The Zipf load had 4,598 before all this, and 7,694 in the end. On 300 nodes, a d
 
 - That replicas suffice. A sender's window hides a burst from them, and hundreds of small groups then conflict until they have merged. So the graph of 0.7.0 stayed, for bursts only.
 - That the current round trip is the time of a link. On 36 real machines, noise lifted it to 50 to 100 ms. The limit fell to 3, and a market of 10,000 a second tipped into one queue of 4,000, with 27% errors.
-  The mean less two deviations kept it single in the simulator. The minimum of 5 to 10 s follows a lasting delay too late for `SlowClusterScenarioTest`.
+  The mean less two deviations kept it single in the simulator, but not on those machines: 4,500 a second, with 9% errors. The rule for dense batches and the windowed minimum came after that run. The minimum of 5 to 10 s follows a lasting delay too late for `SlowClusterScenarioTest`.
 - That a long queue at a home shows contention. After a pause it shows a slow home: the group served 1 trade a second, where single commands drained the backlog in 2 s.
 - That an overloaded home needs [a credit for each forwarded command](patches/forwarding-credits.patch). It then served 33 trades a second of 300.
+- That [a limit of 24](patches/chain-limit-of-24.patch) is safer beside slow nodes. With two nodes that lost 55% of their CPU time, the simulated market stayed single with either limit. But 750 clients among 150 players fell from 5,220 to 1,754, and three tests failed.
 
 Not built: one queue for all symmetric contention, which needs no links, but is a leader.
 

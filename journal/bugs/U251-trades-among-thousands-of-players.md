@@ -6,4 +6,4 @@
 - **Fix.** [Replicas and homes decide](../homes.md), by the length of a token's queue. Such a market stays single. The first version still tipped on noisy machines, because it used the current round trip.
 - **Cost.** A refused command takes two more round trips. Hints are a new message.
 - **Test.** `HomeScenarioTest`, `MarketLoadTest` and `ContentionScenarioTest.onlyADenseBatchMakesAShortChainContended`.
-- **Rerun.** The script on nine real nodes **still failed**, twice, on a machine with a load average of 75 to 110 on 32 CPUs: 11 and 13% of about 4,000 trades a second. A tenth of them or fewer were batched. At that rate the mean wait is 750 ms, so it may show only the lack of CPU time.
+- **Rerun.** The script on nine real nodes **still failed**, three times, on a machine with a load average of 50 to 110 on 32 CPUs: 6 to 13% of 3,900 to 4,800 trades a second. A tenth of them or fewer were batched. At that rate the mean wait is 620 to 780 ms, so it may show only the lack of CPU time.
