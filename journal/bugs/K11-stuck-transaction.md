@@ -15,3 +15,6 @@ Deferring the votes on batches and behind chains too makes the test below pass, 
 **Test.** `BatchQueueScenarioTest.stuckBatchBlocksOnlyTokensOfCommandsThatNeedTheLostRange`, which is expected to fail.
 
 **In 0.7.0** the row of a running drop is safe from all three, because it is the [anchor](../anchors.md) of its purchases. Other tokens are as before.
+
+**In 0.8.0** a contended batch whose commands share a token has that token as its anchor, and [omits](../batch-omission.md) the commands of a range without a majority. It blocks no token while the anchor has one
+(`batchWithACommonTokenBlocksNoTokenOfALiveRange`, `OmissionScenarioTest`). The expected failure now uses a batch of trades without a common token, which still blocks all of its tokens.
