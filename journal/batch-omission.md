@@ -75,5 +75,5 @@ In the last run, the home loop spent 30% of its time on evaluation, 18% on formi
 2. **Buyers wait** for two to three round trips of the anchor. Their p99 is 1.3 to 2 times the usual one.
 3. **Batches of trades** still send every command to every node and fail as a whole. Their coordinator is saturated at under 10,000 a second on 36 nodes.
 4. Commands that read on demand, or an anchor with large rows, take further round trips after the commands are chosen. Nothing is omitted then.
-5. No test forces a transaction to be applied during an early read. With that check removed from `RowSource.readSmallInput`, 1,500 seeds passed.
+5. No scenario forces a transaction to be applied during a read, which `RowSource.readUnchangedRows` handles. Only one of about 3,000 seeds reached that: a read of an omitted token had old rows under a new label, which no coordinator would have used.
 6. The coordinator is larger. The mixing rule and the anchor branches of `Proposal` are gone, but the classes of the first table have about 1,400 lines.

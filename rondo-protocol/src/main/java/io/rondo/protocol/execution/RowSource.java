@@ -285,30 +285,31 @@ public final class RowSource {
                 consumer);
     }
 
-    /**
-     * The same for all commands, but rows above {@code maxBytes} are only reported as too large.
-     *
-     * @param isOrdered whether the dependencies are those of a majority. Otherwise, another transaction can be applied during the read.
-     */
-    void readSmallInput(ReadRows request, int maxBytes, boolean isOrdered, Consumer<@Nullable TokenRows> consumer) {
+    /** The same for all commands, but rows above {@code maxBytes} are only reported as too large. */
+    void readSmallInput(ReadRows request, int maxBytes, Consumer<@Nullable TokenRows> consumer) {
         readAfterDependencies(
                 request,
                 true,
-                (range, onRead) -> {
-                    Timestamp label = state.getFrontier(range, request.token());
-                    readRows(
-                            request.id(),
-                            range,
-                            request.token(),
-                            request.spans(),
-                            maxBytes,
-                            rows -> onRead.accept(
-                                    rows != null && (isOrdered || rows.label().equals(label)) ? rows : null));
-                },
+                (range, onRead) -> readUnchangedRows(range, request, maxBytes, onRead),
                 rows -> consumer.accept(
                         rows != null && (rows.isTooLarge() || Row.countBytes(rows.rows()) > maxBytes)
                                 ? new TokenRows(rows.token(), rows.label(), List.of(), true)
                                 : rows));
+    }
+
+    /** Reads again if an earlier transaction is applied meanwhile. One can be before the votes, and after an omission. */
+    private void readUnchangedRows(
+            RangeState range, ReadRows request, int maxBytes, Consumer<@Nullable TokenRows> consumer) {
+        Timestamp label = state.getFrontier(range, request.token());
+        readRows(request.id(), range, request.token(), request.spans(), maxBytes, rows -> {
+            if (rows == null || rows.label().equals(label)) {
+                consumer.accept(rows);
+            } else if (request.id().toTimestamp(request.micros()).isAfter(rows.label())) {
+                readUnchangedRows(range, request, maxBytes, consumer);
+            } else {
+                consumer.accept(null);
+            }
+        });
     }
 
     private void readAfterDependencies(
