@@ -133,3 +133,23 @@ The model that wrote that table changed some tests itself, after [failed seeds](
 
 - `ArchiveIT` damages every base copy of a range. It failed once when it damaged one; that a second copy existed is inferred from the code.
 - `NativeProtocolTest` tolerates timeouts for mutated frames, and the test of concurrent password changes accepts two errors.
+
+## The redesigns for speed in 0.8.0
+
+A model that wrote none of these changes compared `6f6ca149` with `ee999e64`. It ran the old forms of the scenarios against the new code, and only read the checkers and the server's tests.
+
+| Change | Check | Verdict |
+|---|---|---|
+| `HomeScenarioTest.dropHasItsOwnHomeBesideTheTradesOfItsBuyers` and `tradesWithLongChainsShareOneQueueUntilTheLoadFalls` wait 1 s, not 0.5 s. | The first one's trades have one home after 0.5 to 0.625 s on six seeds, against 1 to 1.25 s at `ee999e64`. It passes on seeds 2 to 4. | **Weaker** than their first forms: neither shows a merge within 0.5 s. The first one's timing was changed to make it pass. No regression against `ee999e64`. |
+| `ManyCoordinatorsScenarioTest.chainThatOutlivedItsRequestsNeedsNoRowsAtItsCoordinators`, `CommitScenarioTest.coordinatorIgnoresDelayedVoteAfterPromise` and `HotTokenScenarioTest.coordinatorThatAbandonsKeepsCommitOfRecovery` block proposal reports. | Without that, all fail, the first two by a read's timeout. With default settings, a coordinator that loses only its votes blocks a read for 6.0 s, against 0.1 s before (two tokens: 1.5 s against 0.22 s). If it loses all messages from all replicas, or from two of three, the read takes 60 to 141 ms, against 60 to 221 ms. | Their safety assertions are as strict. **Weaker**, and a **regression** under that artificial fault: they no longer show that a read gets past a coordinator that reports progress and makes none. |
+| `ForwardingScenarioTest.commandBehindALongChainYieldsToThePreferredCoordinator` has a round trip of 220 ms and 20 s of warm-up, and `submitWrites` sends 8 writes, not 5. | With the old workloads no command yields, not 5, and seven other cases fail. | **Weaker**, by design: it no longer shows that seven commands behind late votes yield, nor the others that five writes go to one coordinator. |
+| `AnchorScenarioTest.purchasesReturnToOneRoundTripAfterTheDrop` runs 4,200 other commands. | The old form still passes, but `AnchorSelector` no longer ages counts by time. | **Weaker**, as is the product: it no longer shows that 4 s end the second round trip. |
+| `MixedBatchScenarioTest.commandsWithoutABacklogAreNotMixed` was deleted. | It fails. | **Weaker**, as is the product: connected commands share a batch, and so K11, even without a backlog. |
+| `ProtocolChecker` lets the loss of the anchor revoke a committed part of a sliced transaction. | It rejects a later apply, but does not ask whether the part was already replicated or applied. Campaigns have no losses. | **Weaker**: agreement on a surviving range after `recover-range` rests on `SliceScenarioTest` and on `QuorumChecker`'s majority. See [slices](slices.md). |
+| The checkers' other rules for sliced transactions | They judge each token, accept a simple majority for an order and a repeated order at one timestamp, and take the results from the one proposed outcome. | Justified: the anchor's majority decides, and a second outcome or a part on an omitted token is a violation. Unsliced transactions keep their rules. The new rules have planted bugs, but no unit tests. |
+| `SlowRecoveryScenarioTest` replaces `largeDefinitionOfOneTokenIsRecoveredOnlyAfterItsTransferTime`. | That expected failure's assertion now holds. The new limits have not changed since their first commit. | Stricter on bytes and termination, but each of its recoveries follows a crash. The old case, with a live coordinator, could have become an assertion. |
+| `RecoveryScenarioTest.longChainOfDeadCoordinatorDrainsWithinOneRequestTimeout` has deadlines of 1 ms, and `BatchQueueScenarioTest.leaveStuckBatch` makes a triangle of trades. | The old forms commit 11 of 50 writes in time for the read, and leave no stuck batch. | Justified: the new forms reach the old states, with the same assertions. |
+| `SheddingPolicyTest.nodeMayBeLateWhileItCompiles` | Read | **Weaker**: it no longer shows that the allowance for a late node ends 30 s after its start. |
+| `ClientSlowStartTest`, `PacerTest`, `slowStartSendsPreparedWritesPastAnyNumberOfNodes` and `longWaitForDependenciesMarksTokensAsContendedForOneRequestTimeout` were deleted. | Read | Justified: their mechanisms are gone. What remains of K22 has no expected failure. |
+| `ArchitectureTest` allows `StoreParts`, `longQueueIsSplitIntoBatchesOfBoundedCost` counts buyers, and campaigns add purchases and lose reports on some seeds. | Read | Justified: they follow the product, with the same bounds. |
+| Expected failures of U222, U250 to U253 and X206 became assertions. | Read | Stricter, with the same workloads. X206's limit fell from 40 copies to 9. |
