@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Usage: summarize.py RESULTS_DIRECTORY START_EPOCH_SECOND LOST_MACHINE_INDEX
+"""Usage: summarize.py RESULTS_DIRECTORY START_EPOCH_SECOND LOST_MACHINE_INDEX [LOSS_SECOND]
 
 Prints the figures of a run of run-machine. RESULTS_DIRECTORY has each machine's output directory, whose name ends with its index.
 A triple is the median machine, the 90th percentile and the last one.
@@ -19,6 +19,7 @@ Histogram = collections.Counter[int]
 Sample = collections.Counter[str]
 MACHINES = sorted(Path(sys.argv[1]).glob("*[0-9]"), key=lambda path: int(re.sub(r"\D", "", path.name)))
 START_SECOND = int(sys.argv[2])
+LOSS_SECOND = int(sys.argv[4]) if len(sys.argv) > 4 else 220
 
 
 def decode_histogram(text: str) -> Histogram:
@@ -174,11 +175,11 @@ def main() -> None:
     last_second = min(max(second for _, second in log) for log in logs["main"].values())
     ramp_second = round(statistics.median([min(second for _, second in log) for log in logs["ramp"].values()] or [last_second]))
     phases = {"alone": range(55, 85), "with trades": range(110, 128), "drop": get_measured_seconds("drop"), "market": get_measured_seconds("market"),
-              "node lost": range(220, 245), "node returns": range(245, 270)}
+              "node lost": range(LOSS_SECOND, LOSS_SECOND + 25), "node returns": range(LOSS_SECOND + 25, LOSS_SECOND + 50)}
     if logs["ramp"]:
         phases |= {"joins": range(275, last_second), "overload": range(ramp_second + 55, ramp_second + 85)}
     else:
-        phases["after the return"] = range(270, last_second)
+        phases["after the return"] = range(LOSS_SECOND + 50, last_second)
     for title, seconds in phases.items():
         print(f"\n== {title}: {seconds}")
         for name, machine_logs in logs.items():
