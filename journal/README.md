@@ -7,6 +7,7 @@ The tag `baseline`, commit `9218a23588bbdb0a3114f7103a92bae9d25f5ff7`, is the fi
 versions are measured against it.
 
 - [Where the time goes at full size](time-at-full-size.md)
+- [Separate machines after the redesign of contention](time-after-the-redesign.md)
 - [What the fixes of 0.8.0 cost the main job](cost-of-0.8.0-fixes.md)
 - [What each branch of the check for copies relies on](copy-proofs.md)
 - [Comparing statements with a plain interpreter](interpreter-comparison.md)
@@ -46,6 +47,7 @@ versions are measured against it.
 - [Admission of conflicting transactions](contention.md)
 - [Removing a damaged block from RocksDB](damaged-table-files.md)
 - [Event loops and the peer transport](event-loops.md)
+- [Event loops that share threads](shared-threads.md)
 - [Around the engine](around-the-engine.md)
 - [Fixed ranges instead of per-node random tokens](fixed-ranges.md)
 - [Gossip, registers and the cluster clock](gossip-and-clock.md)
@@ -54,6 +56,11 @@ versions are measured against it.
 - [Hot tokens](hot-tokens.md)
 - [The chain of a hot row](hot-rows.md): earlier outcomes, one coordinator for a drop, and its pipeline
 - [Anchors](anchors.md)
+- [Slices of a drop's batch](slices.md)
+- [Omitting commands from a batch](batch-omission.md)
+- [Modes and homes of contended tokens](homes.md)
+- [Reports of progress in place of timeouts](progress-reports.md)
+- [Large commands travel once](definition-references.md)
 - [The survey after a reboot](reboot-survey.md)
 - [The independent check](independent-check.md)
 - [Large writes](large-writes.md)
@@ -82,6 +89,7 @@ versions are measured against it.
 - [Expiry in compactions](local-expiry.md)
 - [Caching large tokens](large-token-cache.md)
 - [The simulator](simulator.md)
+- [The load simulator](load-simulator.md)
 - [Driver models in the simulator](driver-models.md)
 - [A joiner's load](slow-start.md)
 - [Prepared statements that outlive their table definition](stale-prepared-statements.md)
@@ -104,6 +112,7 @@ versions are measured against it.
 - [One barrier for many ranges](barrier-groups.md)
 - [Proof of replication](outcome-replication.md)
 - [Sick nodes and greedy clients](sick-nodes.md)
+- [The tail of a slow, lost or returning node](tail.md)
 - [Open proposals](open-proposals.md)
 - [Outcomes as deltas](outcome-deltas.md)
 - [One feature level, and one earlier release](feature-level.md)
@@ -121,5 +130,6 @@ versions are measured against it.
 - [Unmerged work](unmerged-work.md)
 - [The engine inside a node](engine-in-a-node.md)
 - [The main job's CPU time and tail, a last pass](main-job-cpu.md)
+- [The CPU time of an operation](cpu-per-operation.md)
 - [Hot tokens in a saturated cluster](saturated-tokens.md): variants compared inside one cluster, and what the history still costs
 - [One budget for background work](background-budget.md), and experiments at light load

@@ -89,8 +89,3 @@ and about 50 µs at six times the load. So the cost is that of iterations and pa
 1. The drop. It is the only load here that is far from the limit, by a factor of 1,000, and it harms every other player. Its cost must not grow with the number of replica sets.
 2. The tail of one slow, lost or returning machine: move its share of the coordination without closing connections.
 3. Packets and wake-ups for each operation, which decide both the CPU time and the wait for a core.
-
-## Questions after the redesign
-
-Do a drop and a market among live players reach their targets on 36 uneven machines, and does a drop's cost stay the same on 300? What does a lost or returning node cost there?
-The simulator's costs are estimates, and one machine cannot give 36 nodes their own cores and links. So 36 machines come first, and the full size is repeated once.

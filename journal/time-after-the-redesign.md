@@ -1,0 +1,48 @@
+# Separate machines after the redesign of contention
+
+## Questions
+
+Do a drop and a market among live players reach their targets on 36 uneven machines, and does a drop's cost stay the same on 300? What does a lost or returning node cost there?
+The simulator's costs are estimates, and one machine cannot give 36 nodes their own cores and links. So 36 machines come first, and the full size is repeated once.
+
+## 36 machines
+
+The script and the machines are those of [the first run](time-at-full-size.md#method), with `FOUNDERS=36 JOINERS=0 TRADERS=2 TRADE_RATE=1600 JOIN_SECONDS=40 PLAYERS_PER_SHARD=200000 STOCK_POLICY=1`.
+The main job sends 240,000 operations a second through the stock driver. The drop's buyers and the market's players are among its players, and half of the buyers also trade. Each column is **one run** on other hosts,
+whose noise the floor shows. No answer was wrong. [The last summary](scripts/full-size/summary-36-machines.txt) has all figures.
+
+| | [Slices](slices.md), [omission](batch-omission.md), [reports](progress-reports.md) (`e3ccefb8`) | And [homes](homes.md) (`d27840c7`) | And their tuning (`a210b54a`, with the later reports) |
+|---|---|---|---|
+| The floor's CAS p99 at the median replica set (ms) | 17 | 35 | 69 |
+| The main job's CAS p99 beside trades (ms) | 24 | 65 | 89 |
+| The drop of 5,000 clients: a second; failed | 4,240; 22% | 9,490; 2.1% | **14,960; none**, but 130 in the 5 s of warm-up |
+| The main job's p99 beside it | 208 | 116 | 82 |
+| The market of 3,000 clients: a second; failed | 8,690; 4.8% | 3,950; 28% | 6,010; 9.5% |
+| The main job's p99 beside it | 99 | 108 | 1,221, from one generator; 76 at the median one |
+| A lost node's replica set: p99 before; while down; at the return | 29; 91; 83 | 47; 206; 189 | 35; 146; 283 |
+
+Release 0.7.0 sold 1,070 a second on 36 machines, of which 77% failed, and its market fell to 2,400 with 30% failed. That was another script with less load. Each run showed something that the simulator had not:
+
+1. The drop's home moved over three replica sets, with up to three coordinators at once. Replicas now name the home.
+2. Half of the home loop's time went to answering queries, because each computed the timeouts of all 1,000 tokens of a batch. The simulator charges a fixed time for a message, so only a profile showed it.
+3. The market ran at 10,000 to 13,000 a second as single commands, and then tipped into batches of about two trades. `977f9e86` stops noise and sparse batches from spreading that mode.
+
+**What stands in the way of 20,000 purchases a second** is the home's one event loop. It was about 80% busy, on a machine whose other loops and tunnel share its four cores. Its profile is flat: evaluation 25%, forming batches 17%, replies 14%.
+The errors at a node's loss were on its connections, but its replica set has four to eight times its p99, not twice. That is [the tail at twice the rate for each core](tail.md).
+
+### The market after the last change
+
+One cluster at `7776436d` ran six markets of 18 s beside the same load, and [switched the chain length](patches/chain-limit.patch) from which a token is contended.
+
+| Chain length | Trades a second (failed) |
+|---|---|
+| 12, as released | 10,600 (2,460), the first and cold one; 17,200 (4) |
+| 40 | 21,800 (2); 21,200 (0) |
+| Unlimited | 15,900 (0); 18,600 (1,969) |
+
+So the rate is above 10,000, but trades still fail. 40 looks better here, and was not taken: 24 cut a dense simulated market to a third, and broke three tests. The limit should follow what a batch would save.
+
+## The model checker
+
+`model/src/slice.rs` has the rules of slices and omission. Six `-sliced` scenarios passed 500,000 random schedules each, with barriers, moves or reboots, and all seven `Slice*` mutations were caught within 5,156 schedules.
+The seventh scenario found [W412](bugs/W412-fast-path-after-higher-accept.md), which is older. The loss of an anchor's range is not modelled.
