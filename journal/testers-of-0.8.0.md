@@ -22,8 +22,19 @@ Four other testers had about 30 minutes each. The migration's fixes had none.
 | Archive, restores | W365, W366, X274 | S3, `step-clock`, `recover-range` |
 | Copies of ranges, budgets, crash vectors | U333 | Joins, scrub and backups with large rows; reversed reads; damage under snapshots |
 
+Two more had 25 minutes each for the work on speed, at `fbef8290` and on saturated CPUs. They found no lost data or wrong answer.
+
+| Changes | Covered | Not covered |
+|---|---|---|
+| Slices, omission, homes, reports | [135,000 purchases and trades](scripts/drop-checks) in seven runs of one to three faults, with indexes, TTLs, statuses, the feed, restores and `recover-range` | Decommission, regions, writes without IDs, the loss of a range during a move |
+| Shared threads, row store, late opening | An upgrade from 0.7.0 under a drop, trades and faults; one node with shared threads | Shared threads on several nodes; a large drop on mixed releases; catch-up with 4,096 ranges over long round trips |
+
 ## Leads
 
+- Purchases collapse once the drop's row exceeds about 512 KiB: 90% failed at 560 KB, and 72% on 0.7.0 (`large_drop_row.py`). At 500 KB, one noisy comparison failed 38% against 5%.
+- With clock skew, `ALTER` and rows of 300 KB on saturated CPUs, a drop fell sevenfold until the load ended.
+- `AnchoredProposal` does not raise `omissionCount` when the slow path omits its only buyer. `abortUnlessDraining` skips idle connections whose loop blocks later. Both are from reading.
+- `verify --scenario resize --seed 2` often fails on three CPUs, before the work on speed too.
 - After `confirm-disk` on an older disk, a peer's crash vector might discard that node's votes. A schema change completes on gossiped versions, which no vector covers.
 - `archive stop` probably does not wait for holes while the first live node runs 0.7.0. The status can show a gap that starts in 1970. A restart with a wrong key might discard the spool.
 - `GapConversion` rounds a kept TTL up twice, by under 2 s.

@@ -42,6 +42,11 @@ One cluster at `7776436d` ran six markets of 18 s beside the same load, and [swi
 
 So the rate is above 10,000, but trades still fail. 40 looks better here, and was not taken: 24 cut a dense simulated market to a third, and broke three tests. The limit should follow what a batch would save.
 
+## The bugs' scripts
+
+At `ab4ac8fb`, on ten CPUs of a busy machine: U250 and U222 passed twice each, and U252, U253, X205 and X206 once. **U251 failed three times**, with 4.7 to 5.3% of 5,700 to 6,100 trades a second, although its rate no longer decays.
+Flow control did not shrink: the source of `rondo-protocol` grew by 4,300 lines.
+
 ## The model checker
 
 `model/src/slice.rs` has the rules of slices and omission. Six `-sliced` scenarios passed 500,000 random schedules each, with barriers, moves or reboots, and all seven `Slice*` mutations were caught within 5,156 schedules.
