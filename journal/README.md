@@ -70,6 +70,7 @@ versions are measured against it.
 - [The figures of release 0.4.0](figures-of-0.4.0.md)
 - [The figures of release 0.5.0, and of the work on 0.7.0](figures-of-0.5.0.md)
 - [The figures of release 0.6.0](figures-of-0.6.0.md)
+- [The figures of release 0.7.0](figures-of-0.7.0.md)
 - [Where the engine departs from the model-checked protocol](protocol-changes.md)
 - [Proposals below the watermark](proposals-below-the-watermark.md)
 - [Assigning ranges to nodes, and telling drivers](range-assignment.md)

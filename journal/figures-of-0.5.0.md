@@ -1,6 +1,6 @@
 # The figures of release 0.5.0, and of the work on 0.7.0
 
-These figures were in the manual before [those of 0.7.0](../docs/performance.md). Under the headings from "The main job" to "Backup", "now" and "this version" mean 0.5.0. No run of the main job in the first four tables had an error or a wrong answer.
+These figures were in the manual before [those of 0.7.0](figures-of-0.7.0.md). Under the headings from "The main job" to "Backup", "now" and "this version" mean 0.5.0. No run of the main job in the first four tables had an error or a wrong answer.
 
 ## Method
 
